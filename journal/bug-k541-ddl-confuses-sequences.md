@@ -11,8 +11,7 @@
 
 Storing every name at creation was the other option. It would need a conversion of existing catalogs, and would give every identity the slower plan of a stored sequence.
 
-**Still open.** New bounds are checked against a sequence's first value, because only the log leader knows its count. A check that takes a value would consume the first value of an unused sequence;
-the DDL step needs a way to read the count.
+The check of new bounds has [its own entry](bug-k541-bounds-ignore-current-value.md).
 
 **Cost.** Each DDL step lists the sequences twice.
 

@@ -1,11 +1,19 @@
 # K546: small differences from PostgreSQL
 
-**Open.** No fix has been tried.
-
 **Found by** the independent tester who followed up earlier suspicions, a model, and the independent tester of public SQL behavior, a model.
 
-**Symptom.** `jsonb_to_recordset` accepts an invalid value in a column that the query does not use. `date_trunc` of infinity accepts an unknown zone, `'March-3, 2020'` is a date, and `least` and `greatest` accept `json`. A negative `int` is compared with an `oid` as a signed number, and a `"char"` column of `json_to_recordset` keeps a whole multibyte character. RENAME CONSTRAINT undoes an earlier SET CONSTRAINTS.
+| Symptom | Cause | Fix |
+|---|---|---|
+| `jsonb_to_recordset` accepted an invalid value in an unused column | Each column is a cast, which the planner pruned | A condition that is always true reads all converted columns |
+| `date_trunc` of infinity accepted an unknown zone | It shared the shortcut of `timezone` | It resolves the zone |
+| `'March-3, 2020'` was a date | One pattern allowed any mix of separators | Two patterns |
+| `least` and `greatest` accepted `json` | No check | 42883 |
+| A negative `int` never equalled an `oid` | The comparison skipped the cast | It casts |
+| A `"char"` printed a whole multibyte character | The value is a character, not a byte | Input keeps only the first byte, as the least character that starts with it, and output is its octal escape |
+| RENAME CONSTRAINT undid SET CONSTRAINTS | The timing remembers a name | The rename records the new name, from cluster version 0.6 on |
 
-**Suspected cause,** from reading the code. Each has its own. The columns of a record set are separate casts, which the planner prunes, and SET CONSTRAINTS remembers a name.
+**Cost.** A record function converts all its declared columns, and may convert a used one twice.
 
-**Expected failure.** Five rows of `KnownSqlIssuesTest.statementEndsAsInPostgres`. The `oid` and `"char"` forms have none.
+**Failed attempt.** Changing only the output left stored values as they were, but `ValueFormatsTest` showed that a value then differed from its own text. A stored non-ASCII `"char"` of an earlier release equals new input only after a cast to `text` and back.
+
+**Test.** `invalid-input.sql` in `ScriptedStatementTest`.

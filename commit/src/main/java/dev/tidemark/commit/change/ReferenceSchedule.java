@@ -194,14 +194,16 @@ final class ReferenceSchedule {
         if (!key.isDeferrable()) {
             return false;
         }
+        String name = key.name();
         for (int timingIndex :
                 timingIndexes.subSet(findStartIndex(index), true, index, false).descendingSet()) {
             LiveStatement statement = statements.get(timingIndex);
-            if (isVisible(statement, index)
-                    && findTiming(statement) instanceof ConstraintTiming timing
-                    && !timing.precedesDdl()
-                    && timing.appliesTo(key.name())) {
-                return timing.deferred();
+            if (isVisible(statement, index) && findTiming(statement) instanceof ConstraintTiming timing) {
+                if (name.equals(timing.newName())) {
+                    name = timing.names().getFirst();
+                } else if (!timing.precedesDdl() && timing.appliesTo(name)) {
+                    return timing.deferred();
+                }
             }
         }
         return key.deferral() == ForeignKey.Deferral.INITIALLY_DEFERRED;

@@ -112,7 +112,9 @@ public final class OutcomeRow {
         OutcomeRow compact = new OutcomeRow(first.id(), first.committed(), first.stageId());
         for (Outcome outcome : outcomes) {
             compact.addTransaction(
-                    outcome.signature() == null ? null : outcome.signature().encode(),
+                    outcome.signature() == null
+                            ? null
+                            : outcome.signature().withAnsweredQueries(List.of()).encode(),
                     outcome.outputs().size());
             for (StatementOutput output : outcome.outputs()) {
                 compact.addOutput(

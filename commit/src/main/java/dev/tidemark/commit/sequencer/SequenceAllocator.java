@@ -81,7 +81,8 @@ public final class SequenceAllocator {
         if (counters.size() > MAX_COUNTER_COUNT) {
             counters.pollFirstEntry();
         }
-        if (counter.endValue - counter.nextValue < count) {
+        // A count of 0 asks for the next value, which only a reservation tells.
+        if (counter.endValue - counter.nextValue < Math.max(count, 1)) {
             return reserveValues(sequenceId, counter, count).thenCompose(_ -> allocateRange(sequenceId, count));
         }
         long firstValue = counter.nextValue;

@@ -55,6 +55,11 @@ public final class SequenceClient {
         });
     }
 
+    /** Returns how many values of the sequence are used or skipped, and uses none. A leader of release 0.5.0 may answer 0 instead. */
+    public long fetchUsedCount(int sequenceId, Cancellation cancellation) {
+        return Math.max(allocateBlock(sequenceId, 0, cancellation) - 1, 0);
+    }
+
     private void callIfIdle() {
         while (!waiters.isEmpty() && isCallInFlight.compareAndSet(false, true)) {
             List<Waiter> callers = new ArrayList<>();

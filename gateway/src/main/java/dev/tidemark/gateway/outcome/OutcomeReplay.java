@@ -10,9 +10,11 @@ import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.OutcomeSignature;
+import dev.tidemark.commit.outcome.OutcomeSignature.AnsweredQuery;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.gateway.statement.RequestQueries;
 import dev.tidemark.gateway.statement.Results;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
@@ -20,6 +22,7 @@ import dev.tidemark.gateway.statement.TransactionStart;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -160,7 +163,7 @@ public final class OutcomeReplay {
             return replayEarlierWrite(statement, planned);
         }
         int writeIndex = findNextWriteIndex();
-        for (int index = outputIndex; index < writeIndex; index++) {
+        for (int index = outputIndex; index < writeIndex && findAnsweredQuery(statement) == null; index++) {
             if (isRecordedAt(index, statement, planned)) {
                 return takeOutput(index, statement, planned);
             }
@@ -190,10 +193,7 @@ public final class OutcomeReplay {
             return digest;
         }
         long loginDigest = digest ^ roleMask;
-        boolean isRecorded = IntStream.rangeClosed(0, outcome.outputs().size())
-                        .anyMatch(index -> signature.hasDigest(index, loginDigest))
-                || undoneWrites.stream().anyMatch(write -> write.digest() == loginDigest);
-        return isRecorded ? loginDigest : digest;
+        return signature.containsDigest(loginDigest) ? loginDigest : digest;
     }
 
     private int findNextWriteIndex() {
@@ -216,6 +216,9 @@ public final class OutcomeReplay {
 
     /** Returns the recorded result of a query that is answered before the commit, or null. {@link #rollBackTo} does not count it. */
     public @Nullable StatementResult findRecordedQuery(Statement query, LiveStatement planned) {
+        if (findAnsweredQuery(query) != null) {
+            return null;
+        }
         for (int index = outputIndex; index < findNextWriteIndex() && !maySeeUndoneWrites(); index++) {
             if (isRecordedAt(index, query, planned)) {
                 StatementOutput output = takeOutput(index, query, planned);
@@ -226,18 +229,45 @@ public final class OutcomeReplay {
         return null;
     }
 
+    /** Returns what the outcome lists of the first execution of {@code query}, or null. */
+    public @Nullable AnsweredQuery findAnsweredQuery(Statement query) {
+        return query.digest().findExecution() instanceof RequestQueries.Execution execution
+                        && outcome.signature() instanceof OutcomeSignature signature
+                ? Iterables.find(signature.answeredQueries(), answered -> answered.key() == execution.key(), null)
+                : null;
+    }
+
+    /** Returns whether {@code query} is in a block, and first ran in a transaction that ended before the committed one. */
+    public boolean isOfOtherBlock(Statement query) {
+        return findAnsweredQuery(query) instanceof AnsweredQuery answered
+                && answered.readTimestamp() != 0
+                && Objects.requireNonNull(query.digest().findExecution()).isInBlock();
+    }
+
+    private boolean listsQueries() {
+        return outcome.signature() instanceof OutcomeSignature signature && signature.listsQueries();
+    }
+
     /**
-     * Returns a timestamp whose tables are those under which the commit has validated the next query, or 0 if there is none. That is
-     * the one before the commit until the first write, and that of the commit after the last.
+     * Returns a timestamp whose tables give {@code query}, the next statement, its first result, or 0 if none is known. For a query that the
+     * commit has validated, that is the one before the commit until the first write, and that of the commit after the last.
      *
      * @param mayHaveFollower whether a later transaction may have committed in the same round, which shares the timestamp of a stage
      */
-    public long findQueryTimestamp(boolean mayHaveFollower) {
+    public long findQueryTimestamp(Statement query, boolean mayHaveFollower) {
         if (maySeeUndoneWrites()) {
             return 0;
         }
+        AnsweredQuery answered = findAnsweredQuery(query);
+        if (answered != null && answered.readTimestamp() != 0) {
+            return answered.readTimestamp();
+        }
         if (outcome.outputs().subList(0, outputIndex).stream().allMatch(StatementOutput::isQuery)) {
-            return outcome.timestamp() - 1;
+            // No write has shown yet that this is a resubmission. Without a list, one must at least be able to follow.
+            boolean isUnknown = answered == null
+                    && query.digest().findExecution() instanceof RequestQueries.Execution execution
+                    && (listsQueries() || !execution.mayPrecedeWrite());
+            return isUnknown ? 0 : outcome.timestamp() - 1;
         }
         return findNextWriteIndex() == outcome.outputs().size() && (outcome.stageId() == 0 || !mayHaveFollower)
                 ? outcome.timestamp()

@@ -64,7 +64,8 @@ public sealed class AdmittedExecution permits OpenTransaction {
                 resources.systemRelations(),
                 resources::runWithoutPermit,
                 resources.locks(),
-                resources.sequences());
+                resources.sequences(),
+                resources.settings().getRequestScope()::listAnsweredQueries);
     }
 
     /** Starts a query and reads its first rows, which is where nearly all the work of most queries is. */
@@ -82,12 +83,16 @@ public sealed class AdmittedExecution permits OpenTransaction {
 
     private StatementResult startQuery(Statement statement) {
         try {
-            UpdateCursor rows = execution.executeQuery(statement, getCancellation());
+            UpdateCursor rows = openRows(statement);
             return retainResult(new StatementResult(
                     0, ReadAheadCursor.open(rows, resources.admission().largeResults(), resources.work())));
         } finally {
             reportReadTimestamp(statement);
         }
+    }
+
+    UpdateCursor openRows(Statement query) {
+        return execution.executeQuery(query, getCancellation());
     }
 
     CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {

@@ -9,6 +9,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.monitor.SessionActivity;
 import dev.tidemark.gateway.outcome.OutcomeReplay;
 import dev.tidemark.gateway.outcome.OutcomeStore;
+import dev.tidemark.gateway.settings.RequestScope;
 import dev.tidemark.gateway.statement.CatalogChange;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.Statement;
@@ -16,6 +17,8 @@ import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -174,8 +177,16 @@ public final class DdlCommitter {
 
     /** The undone writes belong to the first outcome after them, which is that of the earlier writes if there are any. */
     private OutcomeSignature createSignature(long digest) {
-        return OutcomeSignature.createForDefinition(
+        OutcomeSignature signature = OutcomeSignature.createForDefinition(
                 digest, hasEarlierWrites() ? List.of() : runner.listUnorderedWrites(), submissionId);
+        if (!(peekRequestId() instanceof TransactionId.Request id)) {
+            return signature;
+        }
+        RequestScope scope = resources.settings().getRequestScope();
+        Set<Integer> submitterHashes = new TreeSet<>(scope.getQuerySubmitterHashes());
+        submitterHashes.add(resources.getSubmitter().computeHash());
+        submitterHashes.remove(0);
+        return signature.withSubmitterHashes(submitterHashes).withAnsweredQueries(scope.listAnsweredQueries(id));
     }
 
     private TransactionId allocateId(TransactionId.@Nullable Request preferred) {

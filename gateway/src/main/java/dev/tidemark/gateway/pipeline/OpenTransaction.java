@@ -1,11 +1,13 @@
 package dev.tidemark.gateway.pipeline;
 
 import com.google.common.collect.Iterables;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.monitor.SessionActivity.Phase;
 import dev.tidemark.gateway.statement.CatalogChange;
@@ -13,6 +15,7 @@ import dev.tidemark.gateway.statement.CatalogDependencies;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.PendingTransaction;
 import dev.tidemark.gateway.statement.ReadPosition;
+import dev.tidemark.gateway.statement.RequestQueries;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.gateway.transaction.Resubmission;
@@ -50,6 +53,12 @@ final class OpenTransaction extends AdmittedExecution {
 
     private @Nullable SqlError fatalError;
     private @Nullable TransactionCatalog catalog;
+
+    /** Present once it lists a query of this transaction. */
+    private @Nullable RequestQueries requestQueries;
+
+    /** The id whose outcome a READ ONLY transaction has found to be none of its own. */
+    private TransactionId.@Nullable Request unrelatedId;
 
     private OpenTransaction(SessionResources resources, Transaction transaction) {
         super(resources, transaction);
@@ -154,6 +163,21 @@ final class OpenTransaction extends AdmittedExecution {
         return runQuery(statement);
     }
 
+    @Override
+    UpdateCursor openRows(Statement query) {
+        if (!(query.digest().findExecution() instanceof RequestQueries.Execution execution)) {
+            return super.openRows(query);
+        }
+        int outputWidth = query.planner()
+                .apply(resources.coordinator().getCatalog())
+                .getPlan()
+                .outputWidth();
+        UpdateCursor rows = super.openRows(query);
+        requestQueries = execution.request();
+        return requestQueries.recordResult(
+                execution.key(), transaction.getReadTimestamp(), query.digest().hashColumnNames(), outputWidth, rows);
+    }
+
     private boolean readsTables(Statement query) {
         try {
             return query.planner().apply(resources.coordinator().getCatalog()).readsTables();
@@ -176,12 +200,12 @@ final class OpenTransaction extends AdmittedExecution {
     /** As {@link #lookUpResubmission}, but an id under which nothing has committed does not fail a statement that only reads. */
     @Nullable
     Resubmission lookUpForQuery(WriteOptions options, boolean needsSnapshot) {
-        if (resources.settings().getValues().readOnly()) {
-            // Such a transaction is not the one that has committed.
+        if (resources.settings().getValues().readOnly()
+                && (findKnownResubmission() != null || !mayPrecedeCommit(options.requestId()))) {
             return findKnownResubmission();
         }
         try {
-            return resources.mayUseRequestIds().getAsBoolean() ? lookUpResubmission(options, needsSnapshot) : null;
+            return resources.mayUseRequestId() ? lookUpResubmission(options, needsSnapshot) : null;
         } catch (SqlException e) {
             boolean followsCommit = resources.settings().hasCommittedRequest();
             if (e.getState() == SqlState.REQUEST_FENCED
@@ -192,6 +216,17 @@ final class OpenTransaction extends AdmittedExecution {
             }
             throw e;
         }
+    }
+
+    /** A READ ONLY transaction is not the one that has committed under {@code id}, but it may repeat one that the request ran before that. */
+    private boolean mayPrecedeCommit(TransactionId.@Nullable Request id) {
+        if (!Objects.equals(id, unrelatedId)
+                && resources.findCommittedSignature() instanceof OutcomeSignature signature
+                && signature.answeredQueries().stream().anyMatch(query -> query.readTimestamp() != 0)) {
+            return true;
+        }
+        unrelatedId = id;
+        return false;
     }
 
     /** See {@link Transaction#recordLiveResult}. */
@@ -421,6 +456,9 @@ final class OpenTransaction extends AdmittedExecution {
     @Override
     void end() {
         transaction.releaseLocks();
+        if (requestQueries != null) {
+            requestQueries.endTransaction();
+        }
         release();
         if (isOfSession) {
             resources.catalog().endTransaction();

@@ -1,5 +1,8 @@
 package dev.tidemark.gateway.pipeline;
 
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeSignature;
+import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -14,10 +17,12 @@ import dev.tidemark.gateway.monitor.SessionDirectory;
 import dev.tidemark.gateway.monitor.StatementStatistics;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.settings.Setting;
+import dev.tidemark.gateway.statement.CatalogDependencies;
 import dev.tidemark.gateway.statement.SessionSequences;
 import dev.tidemark.gateway.statement.SystemRelationReader;
 import dev.tidemark.gateway.wire.MessageWriter;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the transactions of one session run with.
@@ -51,9 +56,32 @@ public record SessionResources(
         }
     }
 
+    /** Returns the signature of the commit under the session's request id, or null if none is known. */
+    public @Nullable OutcomeSignature findCommittedSignature() {
+        try {
+            return settings.peekRequestId() instanceof TransactionId.Request id
+                            && coordinator.getOutcomes().findCommitted(id, activity.getCancellation())
+                                    instanceof Outcome outcome
+                    ? outcome.signature()
+                    : null;
+        } catch (SqlException e) {
+            if (!CatalogDependencies.isValidated(e.getError())) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    /** Returns whether the user may learn the outcome of the request id: by a privilege to write, or because it is that of its own request. */
+    boolean mayUseRequestId() {
+        return mayUseRequestIds.getAsBoolean()
+                || (findCommittedSignature() instanceof OutcomeSignature signature
+                        && signature.submitterHashes().contains(getSubmitter().computeHash()));
+    }
+
     /** Throws 42501 if the session has a request id that its user may not commit under. */
     void checkMayUseRequestId() {
-        if (settings.peekRequestId() != null && !mayUseRequestIds.getAsBoolean()) {
+        if (settings.peekRequestId() != null && !mayUseRequestId()) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "permission denied: a commit under tidemark.request_id needs the privilege to write a table");

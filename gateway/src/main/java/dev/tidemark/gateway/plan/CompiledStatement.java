@@ -104,7 +104,8 @@ public record CompiledStatement(
             byteCount += executable.getHeapBytes();
         }
         for (LockingClauses.Plan lock : lockPlans) {
-            byteCount += lock.candidates().getHeapBytes();
+            byteCount += lock.candidates().getHeapBytes()
+                    + (lock.claim() == null ? 0 : lock.claim().getHeapBytes());
         }
         if (getAction() instanceof Action.Subscribe subscribe) {
             byteCount += PlanFootprint.estimateHeapBytes(subscribe.plan());

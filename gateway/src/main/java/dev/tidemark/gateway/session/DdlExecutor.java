@@ -15,6 +15,7 @@ import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.ddl.DdlPlan;
 import dev.tidemark.sql.ddl.DdlStep;
+import dev.tidemark.sql.ddl.SequenceBounds;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.List;
 import java.util.Objects;
@@ -86,6 +87,15 @@ final class DdlExecutor {
         DdlStep.Result result = step.apply(ddl.administrative() ? users.includeInitialUser(catalog) : catalog, context);
         if (ddl.administrative() && result.catalog() instanceof Catalog changed) {
             users.checkAdministratorCanLogIn(changed);
+        }
+        if (result.catalog() instanceof Catalog changed) {
+            SequenceBounds.checkCurrentValues(
+                    catalog,
+                    changed,
+                    counterId -> resources
+                            .coordinator()
+                            .getSequences()
+                            .fetchUsedCount(counterId, resources.activity().getCancellation()));
         }
         return result;
     }

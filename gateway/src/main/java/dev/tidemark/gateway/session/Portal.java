@@ -44,6 +44,7 @@ final class Portal {
     private Description description = Description.NONE;
     private boolean columnsPinned;
     private boolean committed;
+    private boolean hasVaryingParameters;
     private long savepointNumber;
     private long startNanos;
     private @Nullable SuspendedResult suspendedResult;
@@ -88,6 +89,15 @@ final class Portal {
 
     Row getParameters() {
         return parameters;
+    }
+
+    /** Notes that EXECUTE has computed the parameters from the time or from random values. */
+    void markVaryingParameters() {
+        hasVaryingParameters = true;
+    }
+
+    boolean hasVaryingParameters() {
+        return hasVaryingParameters;
     }
 
     /** Keeps the parameters of {@code bind} that are in text format and have no declared type, for the statement's digest. */

@@ -16,8 +16,8 @@ import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.gateway.wire.MessageWriter;
 import dev.tidemark.gateway.wire.MessageWriter.Signal;
 import dev.tidemark.sql.catalog.ResultColumn;
-import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.statement.Planner;
@@ -236,16 +236,22 @@ final class QueryProtocol {
                 executor.drawSeed(),
                 resources.settings().captureValues(),
                 clock.computeAgeMicros(startMicros));
-        Evaluator arguments = ExpressionCompiler.compile(new Expression.Tuple(
+        Expression arguments = new Expression.Tuple(
                 planner.bindArguments(
                         execute,
                         named.getParameterTypes(),
                         resources
                                 .catalog()
                                 .resolveCatalog(resources.coordinator().getCatalog())),
-                SqlType.RECORD));
-        Row values = (Row) Objects.requireNonNull(arguments.evaluate(Row.EMPTY, context));
-        return new Portal(named, values, formats, compactInput(values, inputBytes + statement.getRetainedBytes()));
+                SqlType.RECORD);
+        Row values = (Row)
+                Objects.requireNonNull(ExpressionCompiler.compile(arguments).evaluate(Row.EMPTY, context));
+        Portal portal =
+                new Portal(named, values, formats, compactInput(values, inputBytes + statement.getRetainedBytes()));
+        if (Intrinsics.variesBySubmission(arguments)) {
+            portal.markVaryingParameters();
+        }
+        return portal;
     }
 
     /** Returns the size of the input. The portal and the queued statement share its arrays, and count half each. */

@@ -95,13 +95,6 @@ final class SessionFunctionCalls implements SessionFunctions.Handler {
                 && outputs.stream().anyMatch(output -> Expressions.containsNode(output, SequenceFunctions::isSetValue));
     }
 
-    /** Returns whether {@code statement} calls session functions for rows that it reads from tables. */
-    static boolean readsTables(CompiledStatement statement) {
-        return statement.getAction() instanceof Action.Query query
-                && query.sessionOutputs() != null
-                && statement.executables().getFirst().readsTables();
-    }
-
     /** Reads all of {@code rows}, so that their query holds nothing while a call waits. */
     static List<Row> collectRows(UpdateCursor rows, MemoryContext memory) {
         List<Update> updates = Cursors.tryCollect(rows, MAX_ROW_COUNT, memory);

@@ -3,10 +3,13 @@ package dev.tidemark.gateway.session;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.ValueCodec;
 import dev.tidemark.gateway.auth.Submitter;
 import dev.tidemark.gateway.pipeline.SessionResources;
+import dev.tidemark.gateway.plan.CompiledStatement;
+import dev.tidemark.gateway.statement.RequestQueries;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.TransactionStart;
 import dev.tidemark.sql.catalog.ResultColumn;
@@ -37,9 +40,26 @@ final class StatementDigests {
         return Hashing.sha256().hashString(text, StandardCharsets.UTF_8);
     }
 
+    /** Counts the query of {@code portal} in its request. Returns null if the session has no request id. */
+    static RequestQueries.@Nullable Execution beginQuery(
+            SessionResources resources, Portal portal, boolean isInBlock, boolean isLastInPipeline) {
+        if (!(resources.settings().getRequestScope().findQueries() instanceof RequestQueries queries)) {
+            return null;
+        }
+        return queries.beginQuery(
+                computeDigest(resources.getSubmitter(), portal, null),
+                isInBlock,
+                !isLastInPipeline
+                        || (isInBlock && !resources.settings().getRequestScope().isIdOutlastingBlock()));
+    }
+
     /** Returns the digests of the statement of {@code portal}, with the data {@code input} if it is a COPY. */
     static Statement.Digest createDigest(
-            SessionResources resources, TransactionStart start, Portal portal, @Nullable CopyInput input) {
+            SessionResources resources,
+            TransactionStart start,
+            Portal portal,
+            @Nullable CopyInput input,
+            RequestQueries.@Nullable Execution execution) {
         Submitter submitter = resources.getSubmitter();
         Set<Integer> querySubmitterHashes =
                 resources.settings().getRequestScope().getQuerySubmitterHashes();
@@ -62,6 +82,11 @@ final class StatementDigests {
             @Override
             public Set<Integer> getQuerySubmitterHashes() {
                 return querySubmitterHashes;
+            }
+
+            @Override
+            public RequestQueries.@Nullable Execution findExecution() {
+                return execution;
             }
 
             @Override
@@ -98,7 +123,12 @@ final class StatementDigests {
             @Override
             public boolean callsSystemFunction() {
                 return portal.getPlan().planned().callsSystemFunction()
-                        && !SessionFunctionCalls.readsTables(portal.getPlan());
+                        && portal.getPlan().executables().stream().noneMatch(ExecutablePlan::readsTables);
+            }
+
+            @Override
+            public boolean looksUpNames() {
+                return portal.getPlan().planned().looksUpNames();
             }
 
             @Override
@@ -113,10 +143,7 @@ final class StatementDigests {
 
             @Override
             public long hashColumnNames() {
-                return hashNames(
-                        portal.getPlan().getAction() instanceof Action.CopyOut copy
-                                ? copy.columns()
-                                : portal.getPlan().planned().columns());
+                return hashNames(portal.getPlan());
             }
         };
     }
@@ -144,7 +171,10 @@ final class StatementDigests {
         return hashBytes(writer) ^ submitter.computeRoleMask();
     }
 
-    private static long hashNames(@Nullable List<ResultColumn> columns) {
+    private static long hashNames(CompiledStatement statement) {
+        List<ResultColumn> columns = statement.getAction() instanceof Action.CopyOut copy
+                ? copy.columns()
+                : statement.planned().columns();
         if (columns == null) {
             return 0;
         }

@@ -18,6 +18,7 @@ import dev.tidemark.gateway.plan.LocalQuery;
 import dev.tidemark.gateway.settings.RequestScope.StatementRole;
 import dev.tidemark.gateway.settings.SessionSettings;
 import dev.tidemark.gateway.statement.LockingClauses;
+import dev.tidemark.gateway.statement.RequestQueries;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.gateway.view.Subscription;
@@ -156,7 +157,11 @@ final class StatementExecutor {
         portal.start(machine.getLastSavepointNumber());
         machine.beginStatement(compiled.localQuery() != null ? StatementKind.SESSION : compiled.getKind());
         settings.getRequestScope().beginStatement(classifyStatement(compiled));
-        access.checkStatement(compiled, catalog -> preparer.updatePlan(portal, catalog), isReadOnly());
+        try {
+            access.checkStatement(compiled, catalog -> preparer.updatePlan(portal, catalog), isReadOnly());
+        } catch (SqlException e) {
+            UnplannableWrites.checkDeniedStatement(resources, machine, portal, e);
+        }
         if (compiled.getKind() == StatementKind.QUERY) {
             resources.recordQuerySubmitter();
         }
@@ -180,9 +185,11 @@ final class StatementExecutor {
             machine.answerQueue();
         }
         StatementContext context = contexts.createContext(portal, startMicros, drawSeed());
-        if (isUnrepeatable(compiled)
+        // The later statements of the pipeline need the settings, although the client does not receive the result.
+        if (UnrepeatableQueries.isUnrepeatable(settings, portal, context)
                 && !machine.getRequestErrors()
-                        .tryBeginUnrepeatable(context.seed(), UnrepeatableQueries.maySkip(compiled))) {
+                        .tryBeginUnrepeatable(context.seed(), UnrepeatableQueries.maySkip(compiled))
+                && compiled.settingChanges().isEmpty()) {
             resources.sequences().discardValues();
             results.sendRows(portal, List.of(), maxRowCount, getZone());
             return;
@@ -225,10 +232,6 @@ final class StatementExecutor {
                 results.sendResult(portal, openSubscription(compiled, subscribe, context), maxRowCount, zone);
             case Action.Session session -> throw new IllegalStateException("handled above: " + session);
         }
-    }
-
-    private boolean isUnrepeatable(CompiledStatement statement) {
-        return settings.peekRequestId() != null && UnrepeatableQueries.isUnrepeatable(statement);
     }
 
     private void executeSessionCalls(
@@ -322,13 +325,15 @@ final class StatementExecutor {
             Position position,
             ResultReceiver receiver) {
         boolean last = position == Position.LAST_IN_QUERY || (position == Position.EXTENDED && reader.isSyncNext());
+        RequestQueries.Execution execution =
+                StatementDigests.beginQuery(resources, portal, machine.isInTransactionBlock(), last);
         Long asOfTimestamp = asOf == null ? settings.findImportedSnapshot() : evaluateTimestamp(asOf, context);
         if (asOfTimestamp == null && portal.getSnapshot() instanceof BoundSnapshot snapshot) {
-            machine.submitBoundQuery(snapshot, createStatement(portal, 0, context, null), receiver);
+            machine.submitBoundQuery(snapshot, createStatement(portal, 0, context, null, execution), receiver);
             return;
         }
         machine.submitQuery(
-                createStatement(portal, 0, context, null),
+                createStatement(portal, 0, context, null, execution),
                 asOfTimestamp,
                 last,
                 portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes(),
@@ -341,7 +346,7 @@ final class StatementExecutor {
                 : 1;
         List<Statement> parts = new ArrayList<>(partCount);
         for (int index = 0; index < partCount; index++) {
-            parts.add(createStatement(portal, index, context, null));
+            parts.add(createStatement(portal, index, context, null, null));
         }
         long inputBytes = portal.getRetainedBytes() + portal.getStatement().takeUnsharedBytes();
         // TRUNCATE tells the client nothing about the rows, so it can wait for COMMIT and delete those that exist then.
@@ -385,7 +390,7 @@ final class StatementExecutor {
                 resources.activity(),
                 settings.peekRequestId() != null || machine.isInTransactionBlock());
 
-        Statement statement = createStatement(portal, 0, context, input);
+        Statement statement = createStatement(portal, 0, context, input, null);
         long inputBytes;
         try {
             inputBytes = input.prefetchData(resources.memory());
@@ -496,7 +501,7 @@ final class StatementExecutor {
     /** {@code sender} receives the row count. */
     private void executeDdl(
             Portal portal, DdlPlan ddl, StatementContext context, Position position, LongConsumer sender) {
-        Statement.Digest digest = StatementDigests.createDigest(resources, clock.getStart(), portal, null);
+        Statement.Digest digest = StatementDigests.createDigest(resources, clock.getStart(), portal, null, null);
         BiConsumer<CompiledStatement, Catalog> check = access.createCheck(portal.getPlan());
         Consumer<Catalog> accessCheck = catalog -> check.accept(portal.getPlan(), catalog);
         DdlExecutor executor =
@@ -505,7 +510,7 @@ final class StatementExecutor {
         if (machine.isDdlStandalone(() -> position == Position.LAST_IN_QUERY
                 || (position == Position.EXTENDED && reader.awaitSyncNext(interruptCheck)))) {
             machine.runDdl(committer -> {
-                if (isUnrepeatable(portal.getPlan())) {
+                if (UnrepeatableQueries.isUnrepeatable(settings, portal, context)) {
                     committer.requireOwnCommit(context.seed());
                 }
                 executor.runSteps(committer);
@@ -525,7 +530,11 @@ final class StatementExecutor {
     }
 
     private Statement createStatement(
-            Portal portal, int partIndex, StatementContext context, @Nullable CopyInput input) {
+            Portal portal,
+            int partIndex,
+            StatementContext context,
+            @Nullable CopyInput input,
+            RequestQueries.@Nullable Execution execution) {
         List<LockPlan> locks = portal.getPlan().planned().locks();
         BiConsumer<CompiledStatement, Catalog> accessCheck = access.createCheck(portal.getPlan());
         int partCount = portal.getPlan().executables().size();
@@ -545,7 +554,7 @@ final class StatementExecutor {
                 context,
                 input,
                 portal.getPlan().getAction() instanceof Action.Truncate,
-                StatementDigests.createDigest(resources, clock.getStart(), portal, input),
+                StatementDigests.createDigest(resources, clock.getStart(), portal, input, execution),
                 portal.getPlan().onlyLooksUpRelations(),
                 null,
                 null,

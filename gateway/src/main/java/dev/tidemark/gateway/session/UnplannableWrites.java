@@ -4,8 +4,10 @@ import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.gateway.pipeline.SessionResources;
+import dev.tidemark.gateway.pipeline.TransactionMachine;
 import dev.tidemark.gateway.plan.CompiledStatement;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.plan.Plan;
@@ -49,6 +51,30 @@ final class UnplannableWrites {
             throw failure;
         }
         return outcome;
+    }
+
+    /**
+     * Throws {@code failure}, that of the access check of {@code portal}, unless that is a write of the committed request. Its user may have lost
+     * a privilege since, and 42501 would say that nothing was written. Planning checks again, so the write can only return its recorded result.
+     */
+    static void checkDeniedStatement(
+            SessionResources resources, TransactionMachine machine, Portal portal, SqlException failure) {
+        if (failure.getState() != SqlState.INSUFFICIENT_PRIVILEGE
+                || resources.settings().peekRequestId() == null) {
+            throw failure;
+        }
+        Action action = portal.getPlan().getAction();
+        if (!(action instanceof Action.Write || action instanceof Action.Truncate)) {
+            machine.getRequestErrors().recordDefinitionError(failure.getError());
+            throw failure;
+        }
+        // The earlier transactions of a split pipeline advance the id.
+        machine.commitReadDependentWrites();
+        if (resources.settings().getValues().readOnly()
+                || !(resources.findCommittedSignature() instanceof OutcomeSignature signature)
+                || !signature.containsDigest(StatementDigests.computeDigest(resources.getSubmitter(), portal, null))) {
+            throw failure;
+        }
     }
 
     static boolean isPlaceholder(CompiledStatement statement) {

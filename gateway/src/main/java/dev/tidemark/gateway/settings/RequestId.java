@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.settings.RequestScope.StatementRole;
+import dev.tidemark.gateway.statement.RequestQueries;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -15,6 +16,7 @@ final class RequestId {
     private final String text;
     private final boolean local;
     private final Set<Integer> querySubmitterHashes = new HashSet<>(0);
+    private final RequestQueries queries = new RequestQueries();
     private State state;
     private int committedCount;
 
@@ -76,12 +78,20 @@ final class RequestId {
         return querySubmitterHashes;
     }
 
+    RequestQueries getQueries() {
+        return queries;
+    }
+
     boolean endsWithBlock() {
         return state == State.BLOCK;
     }
 
     boolean isPending() {
         return state == State.PENDING;
+    }
+
+    boolean outlastsBlock() {
+        return state == State.PENDING || state == State.PENDING_IN_OPEN_BLOCK;
     }
 
     boolean isUnused() {
@@ -108,6 +118,7 @@ final class RequestId {
     void countCommit() {
         beginStatement(StatementRole.WRITE);
         committedCount++;
+        queries.clearQueries();
     }
 
     /**
@@ -126,6 +137,7 @@ final class RequestId {
     /** Makes a session's id wait for its first write again, and returns whether that is possible. */
     boolean restartPipeline() {
         state = State.PENDING;
+        queries.abandonQueries();
         return !local && !hasCommitted();
     }
 

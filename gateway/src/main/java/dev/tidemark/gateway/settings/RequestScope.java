@@ -1,9 +1,12 @@
 package dev.tidemark.gateway.settings;
 
+import dev.tidemark.commit.outcome.OutcomeSignature.AnsweredQuery;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.gateway.statement.RequestQueries;
 import dev.tidemark.gateway.wire.ConnectionClosedException;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +114,11 @@ public final class RequestScope {
         return id != null && id.endsWithBlock();
     }
 
+    /** Returns whether the id would still wait for its first write after a COMMIT. */
+    public boolean isIdOutlastingBlock() {
+        return id != null && id.outlastsBlock();
+    }
+
     public void addQuerySubmitterHash(int hash) {
         if (id != null) {
             id.getQuerySubmitterHashes().add(hash);
@@ -120,6 +128,16 @@ public final class RequestScope {
     /** Returns the hashes of the users of the queries under the id, as a view that includes later ones. */
     public Set<Integer> getQuerySubmitterHashes() {
         return id == null ? Set.of() : id.getQuerySubmitterHashes();
+    }
+
+    /** Returns null if there is no id. */
+    public @Nullable RequestQueries findQueries() {
+        return id == null ? null : id.getQueries();
+    }
+
+    /** Returns what the outcome of {@code transactionId} lists, which is nothing unless that is the next to commit. */
+    public List<AnsweredQuery> listAnsweredQueries(TransactionId transactionId) {
+        return id != null && transactionId.equals(id.getId(0)) ? id.getQueries().listQueries() : List.of();
     }
 
     boolean hasCommitted() {

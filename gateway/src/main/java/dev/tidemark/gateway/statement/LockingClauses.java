@@ -7,6 +7,7 @@ import dev.tidemark.sql.statement.LockPlan;
 import dev.tidemark.sql.syntax.LockingClause;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The FOR UPDATE and FOR SHARE clauses of one execution of a statement.
@@ -16,10 +17,18 @@ import java.util.function.Function;
  * @param timeoutMillis the longest wait for a lock, or 0 for no limit
  */
 public record LockingClauses(Function<Catalog, List<Plan>> planner, boolean skipsRows, long timeoutMillis) {
-    /** A {@link LockPlan} with its compiled {@link LockPlan#candidates}. */
-    public record Plan(LockPlan lock, ExecutablePlan candidates) {
+    /** A {@link LockPlan} with its compiled {@link LockPlan#candidates} and {@link LockPlan#claim}. */
+    public record Plan(
+            LockPlan lock,
+            ExecutablePlan candidates,
+            @Nullable ExecutablePlan claim) {
         public static Plan compile(LockPlan lock, Catalog catalog) {
-            return new Plan(lock, ExecutablePlan.compile(lock.candidates(), catalog));
+            return new Plan(
+                    lock,
+                    ExecutablePlan.compile(lock.candidates(), catalog),
+                    lock.claim() == null
+                            ? null
+                            : ExecutablePlan.compile(lock.claim().query(), catalog));
         }
     }
 

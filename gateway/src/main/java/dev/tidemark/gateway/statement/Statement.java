@@ -57,6 +57,11 @@ public record Statement(
             return Set.of();
         }
 
+        /** Returns null unless it is a query under a request id. */
+        default RequestQueries.@Nullable Execution findExecution() {
+            return null;
+        }
+
         /** Returns the bits in which the current user makes the digests differ from those of the login alone. */
         default long getRoleMask() {
             return 0;
@@ -86,6 +91,11 @@ public record Statement(
 
         /** Returns whether it calls a function such as {@code tidemark.outcome}, which runs whatever its own request id is. */
         default boolean callsSystemFunction() {
+            return false;
+        }
+
+        /** Returns whether its plan holds the result of a call such as {@code to_regclass}, which any new relation can change. */
+        default boolean looksUpNames() {
             return false;
         }
 

@@ -32,6 +32,7 @@ public final class ClusterTransaction implements Transaction {
     private final TransactionState state;
     private final TransactionSnapshot snapshot;
     private final SnapshotQueries queries;
+    private final Claims claims;
     private final LiveWrites liveWrites;
     private Writes writes;
 
@@ -57,7 +58,8 @@ public final class ClusterTransaction implements Transaction {
         this.state = state;
         snapshot = new TransactionSnapshot(state);
         queries = new SnapshotQueries(state, snapshot);
-        liveWrites = new LiveWrites(state, snapshot);
+        claims = new Claims(state, snapshot, queries);
+        liveWrites = new LiveWrites(state, snapshot, claims);
         writes = liveWrites;
     }
 
@@ -143,7 +145,7 @@ public final class ClusterTransaction implements Transaction {
         // A write that returns its recorded result selects no rows.
         return options != null && selectWrites(options, cancellation) != liveWrites
                 ? statement
-                : new LockAcquisition(snapshot, queries, state.getLocks(), statement, takesSnapshot).lockRows();
+                : new LockAcquisition(snapshot, queries, claims, state.getLocks(), statement, takesSnapshot).lockRows();
     }
 
     @Override

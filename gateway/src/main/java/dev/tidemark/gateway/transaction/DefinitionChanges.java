@@ -11,6 +11,7 @@ import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.Sequences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.function.ObjectIds;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.HashSet;
@@ -57,6 +58,26 @@ record DefinitionChanges(Catalog snapshot, long snapshotTimestamp, Catalog lates
                         .anyMatch(tableId -> !Objects.equals(findRules(snapshot, tableId), findRules(latest, tableId)))
                 || !collectCounterIds(snapshot)
                         .containsAll(Sets.intersection(plan.getSequenceIds(), collectCounterIds(latest))));
+    }
+
+    /** Throws 40001 unless the same relations exist under the same names. */
+    void checkRelationNames() {
+        throwIf(!ObjectIds.listRelationNames(snapshot).equals(ObjectIds.listRelationNames(latest)));
+    }
+
+    /** Returns whether {@code plan}, which is planned with the snapshot's catalog, still finds the columns and indexes that it reads. */
+    boolean keepsScannedRelations(ExecutablePlan plan) {
+        return !Plans.containsNode(plan.getPlan().source(), node -> switch (node) {
+            case Plan.Scan scan ->
+                !(snapshot.tables().get(scan.tableId()) instanceof TableDefinition earlier
+                        && latest.tables().get(scan.tableId()) instanceof TableDefinition later
+                        && later.columns().equals(earlier.columns())
+                        && later.indexes().containsAll(earlier.indexes())
+                        && later.accumulations().containsAll(earlier.accumulations()));
+            case Plan.ViewScan _ ->
+                !latest.views().entrySet().containsAll(snapshot.views().entrySet());
+            default -> false;
+        });
     }
 
     private static void throwIf(boolean hasChanged) {

@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class LiveWrites implements Writes, Transaction.DdlCommit {
     private final TransactionState state;
     private final TransactionSnapshot snapshot;
+    private final Claims claims;
     private final StepList steps;
 
     /** Whether the commit may find a duplicate key that already was one at the snapshot. */
     private boolean hasUncheckedKeys;
 
-    LiveWrites(TransactionState state, TransactionSnapshot snapshot) {
+    LiveWrites(TransactionState state, TransactionSnapshot snapshot, Claims claims) {
+        this.claims = claims;
         this.state = state;
         this.snapshot = snapshot;
         steps = snapshot.getSteps();
@@ -68,6 +70,7 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
     }
 
     private boolean evaluateLastStatements(List<Statement> statements, WriteOptions options) {
+        claims.validatePartialClaims(statements);
         prefetchKeys(statements, options);
         return snapshot.tryEvaluatePending(evaluator -> {
             LiveTransaction liveTransaction = evaluator.getLiveTransaction();
@@ -166,7 +169,35 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
     @Override
     public CommitReport commit(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
         PendingTransaction first = transactions.getFirst();
+        boolean hasEffect = transactions.size() > 1
+                || !first.statements().isEmpty()
+                || first.id() instanceof TransactionId.Request
+                || steps.getWriteCount() > 0
+                || state.findCatalogBuilder() != null
+                || !(state.findLocks() instanceof TransactionLocks locks)
+                || locks.holdsLock();
+        if (hasEffect) {
+            return commitSteps(transactions, unorderedWrites);
+        }
+        // Its locking clauses have found no row, so it is serializable at its snapshot, like any block that only reads.
+        snapshot.throwIfFailed();
+        try {
+            CommitReport report = commitSteps(transactions, unorderedWrites);
+            return report.error() != null && report.error().state() == SqlState.SERIALIZATION_FAILURE
+                    ? CommitReport.EMPTY
+                    : report;
+        } catch (SqlException e) {
+            if (e.getState() != SqlState.SERIALIZATION_FAILURE) {
+                throw e;
+            }
+            return CommitReport.EMPTY;
+        }
+    }
+
+    private CommitReport commitSteps(List<PendingTransaction> transactions, List<UndoneWrite> unorderedWrites) {
+        PendingTransaction first = transactions.getFirst();
         snapshot.checkMayCommit();
+        claims.validatePartialClaims(first.statements());
         // A block whose writes all failed needs an outcome, so that a resubmission of its chain takes the same path.
         if (steps.getAnsweredCount() == 0
                 && first.statements().isEmpty()
@@ -203,6 +234,7 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
             TransactionId id, List<UndoneWrite> unorderedWrites, CatalogChange change, Cancellation cancellation) {
         state.setCancellation(cancellation);
         snapshot.checkMayCommit();
+        claims.validatePartialClaims(List.of());
         steps.setUnorderedWrites(unorderedWrites);
         CommitReport report = CatalogCommit.commitAfterWrites(state, snapshot.awaitDdl(), id, change);
         if (report == null) {

@@ -20,8 +20,6 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.ddl.PendingTables;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.statement.LockPlan;
 import dev.tidemark.sql.syntax.LockingClause;
 import java.util.ArrayList;
@@ -49,6 +47,7 @@ final class LockAcquisition {
 
     private final TransactionSnapshot snapshot;
     private final SnapshotQueries queries;
+    private final Claims claims;
     private final TransactionLocks locks;
     private final Statement statement;
     private final LockingClauses clauses;
@@ -65,17 +64,21 @@ final class LockAcquisition {
     private boolean isSnapshotCurrent;
     private long spareCount;
     private boolean mayReadSpareRows = true;
-    private int lockedRowCount;
+
+    /** The rows that the last pass has locked, for each plan. */
+    private final List<LockCandidates> lockedRows = new ArrayList<>();
 
     /** {@code isSnapshotCurrent} is whether the transaction takes its snapshot during this statement. */
     LockAcquisition(
             TransactionSnapshot snapshot,
             SnapshotQueries queries,
+            Claims claims,
             TransactionLocks locks,
             Statement statement,
             boolean isSnapshotCurrent) {
         this.snapshot = snapshot;
         this.queries = queries;
+        this.claims = claims;
         this.locks = locks;
         this.statement = statement;
         this.isSnapshotCurrent = isSnapshotCurrent;
@@ -86,13 +89,18 @@ final class LockAcquisition {
 
     /** Returns the statement to run at the snapshot, which omits the skipped rows. After an exception, it holds no new lock. */
     Statement lockRows() {
+        // An older snapshot lacks committed rows, which must not count as skipped.
+        if (clauses.skipsRows() && !isSnapshotCurrent && statement.readPosition() == null) {
+            snapshot.openAnsweredEvaluator();
+            isSnapshotCurrent = snapshot.tryAdvanceSnapshot();
+        }
         try {
             for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {
                 StepEvaluator evaluator = snapshot.openAnsweredEvaluator();
                 if (tryLockRows(evaluator)) {
                     Statement locked = statement.withLocking(context, null);
-                    if (isClaim(evaluator.getLiveTransaction())) {
-                        queries.markClaim(locked);
+                    if (clauses.skipsRows() && isSnapshotCurrent) {
+                        claims.addClaim(locked, clauses, lockedRows);
                     }
                     return locked;
                 }
@@ -105,38 +113,6 @@ final class LockAcquisition {
         }
     }
 
-    /**
-     * Returns whether the statement is a query with SKIP LOCKED whose result depends only on its locked rows, which the commit requires
-     * unchanged. A row that a later commit adds to its candidates was being written during the query or after it, and counts as skipped.
-     */
-    private boolean isClaim(LiveTransaction liveTransaction) {
-        Catalog catalog = liveTransaction.getCatalog();
-        List<LockingClauses.Plan> plans = clauses.planner().apply(catalog);
-        if (plans.size() != 1 || plans.getFirst().lock().targets().size() != 1) {
-            return false;
-        }
-        // An older snapshot lacks committed rows, and a result below its LIMIT also says that no other row exists.
-        if (!isSnapshotCurrent || lockedRowCount < plans.getFirst().lock().evaluateRowCount(context)) {
-            return false;
-        }
-        LockPlan.Target target = plans.getFirst().lock().targets().getFirst();
-        List<Plan> reads = new ArrayList<>();
-        Plans.visitNodes(statement.planner().apply(catalog).getPlan().source(), node -> {
-            if (node instanceof Plan.Scan || node instanceof Plan.ViewScan) {
-                reads.add(node);
-            }
-        });
-        // An earlier write of the table may give its rows other values at the commit.
-        return target.waitPolicy() == LockingClause.WaitPolicy.SKIP_LOCKED
-                && target.mode() != LockingClause.Mode.KEY_SHARE
-                && reads.size() == 1
-                && liveTransaction.getStatements().stream()
-                        .map(LiveStatement::getPlan)
-                        .filter(Objects::nonNull)
-                        .flatMap(plan -> plan.listWrittenTables().stream())
-                        .noneMatch(table -> table.id() == target.tableId());
-    }
-
     /** Returns false if the candidates must be read again. */
     private boolean tryLockRows(StepEvaluator evaluator) {
         Catalog catalog = evaluator.getLiveTransaction().getCatalog();
@@ -145,14 +121,13 @@ final class LockAcquisition {
         if (!tryLockOriginals(evaluator, plans)) {
             return false;
         }
-        List<LockCandidates> lockedRows = new ArrayList<>();
+        lockedRows.clear();
         for (int index = 0; index < plans.size(); index++) {
             LockCandidates rows = tryLockPlan(evaluator, plans.get(index), index, lockedRows);
             if (rows == null) {
                 return false;
             }
             lockedRows.add(rows);
-            lockedRowCount = rows.candidates().size();
         }
         for (LockCandidates rows : lockedRows) {
             // FOR KEY SHARE permits the updates that FOR NO KEY UPDATE announces.

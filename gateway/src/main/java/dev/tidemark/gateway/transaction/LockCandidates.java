@@ -39,8 +39,8 @@ import java.util.stream.IntStream;
 record LockCandidates(List<LockRequest.Target> targets, List<Candidate> candidates, boolean isTruncated) {
     private static final int MAX_BATCH_SIZE = 2_048;
 
-    /** One row of the query. It has a primary key and a lock id for each target, which are empty and NONE if it has no row there. */
-    record Candidate(List<Bytes> keys, List<Long> lockIds) {
+    /** One row of the query. It has a primary key and a lock id for each target, which are empty and NONE if it has no row there. {@code values} are the columns of those keys. */
+    record Candidate(List<Bytes> keys, List<Long> lockIds, Row values) {
         List<RowLock> listLocks(List<LockRequest.Target> targets) {
             return IntStream.range(0, targets.size())
                     .filter(index -> lockIds.get(index) != RowLockIds.NONE)
@@ -115,7 +115,8 @@ record LockCandidates(List<LockRequest.Target> targets, List<Candidate> candidat
                             throw LockRequest.TOO_MANY_LOCKS.toException();
                         }
                         Bytes key = table.encodePrimaryKey(update.row());
-                        candidates.add(new Candidate(List.of(key), List.of(RowLockIds.computeId(table.id(), key))));
+                        candidates.add(
+                                new Candidate(List.of(key), List.of(RowLockIds.computeId(table.id(), key)), Row.EMPTY));
                     });
         } catch (SqlException e) {
             throw PlanChangedException.convertReadFailure(e);
@@ -174,6 +175,6 @@ record LockCandidates(List<LockRequest.Target> targets, List<Candidate> candidat
             keys.add(isAbsent ? Bytes.EMPTY : KeyCodec.encodeColumns(row, target.keyColumns()));
             lockIds.add(isAbsent ? RowLockIds.NONE : RowLockIds.computeId(target.tableId(), keys.getLast()));
         }
-        return new Candidate(keys, lockIds);
+        return new Candidate(keys, lockIds, row.slice(0, plan.candidates().outputWidth()));
     }
 }

@@ -226,6 +226,7 @@ final class RecordedOutcomes {
         submitterHashes.remove(0);
         return OutcomeSignature.create(digests.toLongArray(), interaction)
                 .withSubmitterHashes(submitterHashes)
+                .withAnsweredQueries(state.getOptions().answeredQueries().apply(boundary.id()))
                 .withTransactionStart(transactionStartMicros)
                 .withParameterOids(types.getOidsByTextDigest());
     }
@@ -290,7 +291,10 @@ final class RecordedOutcomes {
             if (output != null) {
                 outputs.put(index, output);
             } else {
-                queryTimestamps.put(index, replay.findQueryTimestamp(!boundary.commitPoint()));
+                Statement query = steps.getStatement(index);
+                queryTimestamps.put(
+                        index,
+                        replay.isOfOtherBlock(query) ? 0 : replay.findQueryTimestamp(query, !boundary.commitPoint()));
             }
         });
         replay.checkComplete();
@@ -308,7 +312,7 @@ final class RecordedOutcomes {
             } else if (statement.isDiscarded() || isOwnStage) {
                 results.add(CommittedResults.computeResult(() -> Results.takeResult(statement, output)));
             } else if (output == null) {
-                results.add(new ResubmittedQueries(state, outcome)
+                results.add(new ResubmittedQueries(state, replay)
                         .repeatQuery(steps.getStatement(index), Objects.requireNonNull(queryTimestamps.get(index))));
             } else {
                 results.add(

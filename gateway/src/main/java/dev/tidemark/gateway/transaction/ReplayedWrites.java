@@ -14,19 +14,23 @@ import dev.tidemark.gateway.statement.StatementResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the statements of a transaction whose request id has committed with their first results. Its commit writes nothing. */
 final class ReplayedWrites implements Writes, Resubmission {
     private final TransactionState state;
     private final OutcomeReplay replay;
     private final WriteOptions.Mode mode;
-    private final boolean hasQueryBeforeId;
     private int writeCount;
+
+    /** Why no write may confirm the results that the client has received, or null. */
+    private @Nullable String contradiction;
 
     /** With {@code hasQueryBeforeId}, the client has a result that is not its first one, so no write may confirm it. */
     ReplayedWrites(TransactionState state, OutcomeReplay replay, WriteOptions.Mode mode, boolean hasQueryBeforeId) {
         this.mode = mode;
-        this.hasQueryBeforeId = hasQueryBeforeId;
+        contradiction =
+                hasQueryBeforeId ? "a query has run before the id was set, and may have seen that commit" : null;
         this.state = state;
         this.replay = replay;
     }
@@ -54,11 +58,9 @@ final class ReplayedWrites implements Writes, Resubmission {
     private StatementResult replayStatement(Statement statement, boolean defersError) {
         StatementResult result = replay.answerStatement(
                 statement, statement.createLive(state.getLatestSnapshot().catalog()), defersError);
-        if (result != null && hasQueryBeforeId) {
+        if (result != null && contradiction != null) {
             result.rows().close();
-            return StatementResult.createUnavailable(
-                    result.rowCount(),
-                    createUnavailableError("a query has run before the id was set, and may have seen that commit"));
+            return StatementResult.createUnavailable(result.rowCount(), createUnavailableError(contradiction));
         }
         return result != null ? result : repeatQuery(statement);
     }
@@ -72,8 +74,11 @@ final class ReplayedWrites implements Writes, Resubmission {
     }
 
     private StatementResult repeatQuery(Statement query) {
-        return new ResubmittedQueries(state, replay.getOutcome())
-                .repeatQuery(query, replay.findQueryTimestamp(mode == WriteOptions.Mode.SPLIT_PIPELINE));
+        if (replay.isOfOtherBlock(query)) {
+            contradiction = "a query of this block has returned its result in an earlier block of the request";
+        }
+        return new ResubmittedQueries(state, replay)
+                .repeatQuery(query, replay.findQueryTimestamp(query, mode == WriteOptions.Mode.SPLIT_PIPELINE));
     }
 
     @Override

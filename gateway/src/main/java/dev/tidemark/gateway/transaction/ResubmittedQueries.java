@@ -4,11 +4,14 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.StatementOutput;
 import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeErrors;
+import dev.tidemark.commit.outcome.OutcomeSignature.AnsweredQuery;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.gateway.outcome.OutcomeReplay;
 import dev.tidemark.gateway.statement.LockingClauses;
+import dev.tidemark.gateway.statement.RequestQueries;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.sql.catalog.Catalog;
@@ -18,16 +21,16 @@ import dev.tidemark.sql.plan.Plans;
 import java.util.List;
 
 /**
- * Answers the queries of a resubmitted transaction that its {@code outcome} lacks. The commit has validated their results at its
- * timestamp, so a read of the past returns them again, and a first submission need not record them.
+ * Answers the queries of a resubmitted transaction whose rows its outcome lacks. A read of the past computes them again, so a first
+ * submission records only their hash.
  */
-record ResubmittedQueries(TransactionState state, Outcome outcome) {
+record ResubmittedQueries(TransactionState state, OutcomeReplay replay) {
     private static final int MAX_ROW_COUNT = 10_000;
 
     /**
      * Returns the first result of {@code query}, or an unavailable one. It takes no locks.
      *
-     * @param readTimestamp see {@link dev.tidemark.gateway.outcome.OutcomeReplay#findQueryTimestamp}
+     * @param readTimestamp see {@link OutcomeReplay#findQueryTimestamp}
      */
     StatementResult repeatQuery(Statement query, long readTimestamp) {
         try {
@@ -38,16 +41,16 @@ record ResubmittedQueries(TransactionState state, Outcome outcome) {
                 return createUnavailable(OutcomeErrors.VALUES_NOT_RETAINED);
             }
             if (plan.readsTables() && (readTimestamp == 0 || query.readPosition() != null)) {
-                return createUnavailable("the state that this query saw between its writes is not retained");
+                return createUnavailable("it did not run this query, or the state that the query saw is not retained");
             }
             if (maySeeLaterDefinitions(query, plan, catalog)) {
                 return createUnavailable("the definitions that this query saw are not retained");
             }
             if (readTimestamp == 0) {
-                return readRows(query, outcome.timestamp() - 1);
+                return readRows(query, plan, replay.getOutcome().timestamp() - 1);
             }
             RetiredNames.checkDefinedAt(catalog, query.namedColumns().get(), readTimestamp);
-            return readRows(query, readTimestamp);
+            return readRows(query, plan, readTimestamp);
         } catch (SqlException e) {
             if (e.getState().isRetryable()) {
                 // The next resubmission may get the result.
@@ -58,7 +61,7 @@ record ResubmittedQueries(TransactionState state, Outcome outcome) {
     }
 
     /** Reads all rows at once, so that no error can follow the first of them. */
-    private StatementResult readRows(Statement query, long readTimestamp) {
+    private StatementResult readRows(Statement query, ExecutablePlan plan, long readTimestamp) {
         TransactionOptions options = state.getOptions();
         try (ClusterExecution execution = new DirectExecution(new TransactionState(
                 state.getServices(),
@@ -71,8 +74,16 @@ record ResubmittedQueries(TransactionState state, Outcome outcome) {
                     execution.executeQuery(query, state.getCancellation()),
                     MAX_ROW_COUNT,
                     state.getLimits().memory());
-            return rows == null
-                    ? createUnavailable("the result of this query is too large to be repeated")
+            if (rows == null) {
+                return createUnavailable("the result of this query is too large to be repeated");
+            }
+            return replay.findAnsweredQuery(query) instanceof AnsweredQuery answered
+                            && !RequestQueries.hasResult(
+                                    answered,
+                                    query.digest().hashColumnNames(),
+                                    plan.getPlan().outputWidth(),
+                                    rows)
+                    ? createUnavailable("this query cannot be repeated: its result has changed")
                     : new StatementResult(0, UpdateCursor.of(rows));
         }
     }
@@ -87,6 +98,7 @@ record ResubmittedQueries(TransactionState state, Outcome outcome) {
             return false;
         }
         // DDL either retires a name, or leaves an outcome with no output or with one of no rows.
+        Outcome outcome = replay.getOutcome();
         List<StatementOutput> outputs = outcome.outputs();
         return outputs.isEmpty()
                 || outputs.stream().anyMatch(output -> !output.isQuery() && output.rowCount() == 0)
@@ -96,6 +108,7 @@ record ResubmittedQueries(TransactionState state, Outcome outcome) {
     }
 
     private StatementResult createUnavailable(String reason) {
-        return StatementResult.createUnavailable(0, OutcomeErrors.createResultsUnavailable(outcome, reason));
+        return StatementResult.createUnavailable(
+                0, OutcomeErrors.createResultsUnavailable(replay.getOutcome(), reason));
     }
 }

@@ -9,12 +9,14 @@ import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.read.ReplanningCursor;
+import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.ReadPosition;
 import dev.tidemark.gateway.statement.Results;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ObjectIdentifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,9 +44,26 @@ final class SnapshotQueries {
         });
     }
 
-    /** Makes the commit validate only the plan of {@code query}, which runs next, because its row locks cover its result. */
+    /** Makes the commit validate only the plan of {@code query}, which runs next, because {@link Claims} validates its rows. */
     void markClaim(Statement query) {
         claim = query;
+    }
+
+    /** Returns whether there is memory to keep {@code query} and its {@code lock} until the commit. */
+    boolean tryRetainClaim(Statement query, LockingClauses.Plan lock) {
+        return retained.tryRetainQuery(query, lock.candidates(), true);
+    }
+
+    /** Runs {@code query} on what the step at {@code readIndex} sees, only so that the commit validates its rows. */
+    void validateQuery(Statement query, int readIndex) {
+        StepEvaluator evaluator = snapshot.openEvaluator();
+        Catalog catalog = evaluator.getLiveTransaction().getCatalog();
+        try {
+            streamQuery(evaluator, query, readIndex, query.planner().apply(catalog), () -> catalog)
+                    .drain(_ -> {});
+        } catch (SqlException e) {
+            throw PlanChangedException.convertReadFailure(e);
+        }
     }
 
     /** See {@link Transaction#retainSource}. */
@@ -84,13 +103,12 @@ final class SnapshotQueries {
         ExecutablePlan plan =
                 statement.planner().apply(evaluator.getLiveTransaction().getCatalog());
         state.checkPlan(statement, plan, evaluator.getLiveTransaction().getCatalog());
-        if (statement.looksUpRelations()) {
-            // It sees the latest names, which an earlier result may contradict.
-            snapshot.checkMayCommit();
-        }
         if (plan.readsTables()) {
             snapshot.getSteps()
                     .recordQuery(statement.context().seed(), statement.digest().hashSubmitter());
+        }
+        if (tryOpenLookUp(evaluator, statement, plan) instanceof UpdateCursor rows) {
+            return rows;
         }
         if (state.readsCatalogTables(plan)) {
             return openCatalogQuery(evaluator, statement, plan);
@@ -108,13 +126,61 @@ final class SnapshotQueries {
                 () -> cheapPlans.recordRun(plan, state.getSource().getScannedRowCount() - startRowCount));
     }
 
-    private UpdateCursor openClaim(StepEvaluator evaluator, Statement statement, ExecutablePlan plan) {
+    /**
+     * A plan holds the results of {@code to_regclass}. If the snapshot's catalog gives {@code statement} another plan than {@code latestPlan},
+     * this runs that one, so that it agrees with the catalog tables. Otherwise it returns null.
+     */
+    private @Nullable UpdateCursor tryOpenLookUp(
+            StepEvaluator evaluator, Statement statement, ExecutablePlan latestPlan) {
+        Catalog latest = evaluator.getLiveTransaction().getCatalog();
+        boolean looksUpNames = statement.digest().looksUpNames()
+                && (latestPlan.readsTables() || !state.readsCatalogTables(latestPlan));
+        if (!(statement.looksUpRelations() || looksUpNames)
+                || !(findVisibleChanges(latest) instanceof DefinitionChanges changes)) {
+            return null;
+        }
+        ExecutablePlan plan = tryPlan(statement, changes.snapshot());
+        boolean isUnchanged = plan != null
+                && ObjectIdentifiers.resolveLookUps(plan.getPlan().source(), statement.context())
+                        .equals(ObjectIdentifiers.resolveLookUps(
+                                latestPlan.getPlan().source(), statement.context()));
+        // A sequence function must use the current counter.
+        if (!isUnchanged
+                && !statement.digest().callsSystemFunction()
+                && plan != null
+                && changes.keepsScannedRelations(plan)) {
+            snapshot.recordOutdatedResult();
+            return openUnvalidatedQuery(evaluator, statement, plan, changes::snapshot);
+        }
+        // The result is described with the last plan.
+        var _ = planAgain(statement, latest);
+        if (!isUnchanged) {
+            if (looksUpNames && latestPlan.readsTables()) {
+                changes.checkRelationNames();
+            }
+            // It sees the latest names, which an earlier result may contradict.
+            snapshot.checkMayCommit();
+        }
+        return null;
+    }
+
+    /** Returns the changes since the snapshot, or null if there are none or the transaction has run DDL, which applies only to {@code latest}. */
+    private @Nullable DefinitionChanges findVisibleChanges(Catalog latest) {
+        return state.applyEdits(latest).isPrivate() ? null : state.findDefinitionChanges(latest);
+    }
+
+    private UpdateCursor openUnvalidatedQuery(
+            StepEvaluator evaluator, Statement statement, ExecutablePlan plan, Supplier<Catalog> readCatalog) {
         LiveTransaction liveTransaction = snapshot.evaluateAnswered(evaluator).getLiveTransaction();
-        retainPlan(evaluator, statement, plan, true);
         return liveTransaction.openCursor(
                 snapshot.findReadIndex(statement),
                 evaluator.getSource(liveTransaction.getCatalog()),
-                source -> state.registerCursor(state.openCursor(plan, statement, source, null)));
+                source -> state.registerCursor(state.openCursor(plan, statement, source, null, readCatalog)));
+    }
+
+    private UpdateCursor openClaim(StepEvaluator evaluator, Statement statement, ExecutablePlan plan) {
+        retainPlan(snapshot.evaluateAnswered(evaluator), statement, plan, true);
+        return openUnvalidatedQuery(evaluator, statement, plan, evaluator.getLiveTransaction()::getCatalog);
     }
 
     private void retainPlan(StepEvaluator evaluator, Statement statement, ExecutablePlan plan, boolean mayRetain) {
@@ -129,10 +195,7 @@ final class SnapshotQueries {
     private UpdateCursor openCatalogQuery(StepEvaluator evaluator, Statement statement, ExecutablePlan latestPlan) {
         Catalog latest = evaluator.getLiveTransaction().getCatalog();
         Catalog edited = state.applyEdits(latest);
-        Catalog earlier =
-                !edited.isPrivate() && state.findDefinitionChanges(latest) instanceof DefinitionChanges changes
-                        ? changes.snapshot()
-                        : null;
+        Catalog earlier = findVisibleChanges(latest) instanceof DefinitionChanges changes ? changes.snapshot() : null;
         Catalog readCatalog = Objects.requireNonNullElse(earlier, edited);
         // A plan holds the results of to_regclass and of casts to regclass.
         Catalog planCatalog = earlier == null || latestPlan.readsTables() ? latest : earlier;
@@ -145,17 +208,24 @@ final class SnapshotQueries {
         ExecutablePlan plan = planAgain(statement, planCatalog);
         reads.addRead(read, retained.tryRetainQuery(statement, plan, true));
         return plan.readsTables()
-                ? streamQuery(evaluator, statement, plan, () -> readCatalog)
+                ? streamQuery(evaluator, statement, snapshot.findReadIndex(statement), plan, () -> readCatalog)
                 : state.openCursor(plan, statement, state.getSource(), null, () -> readCatalog);
     }
 
     /** Throws 40001 instead of a planning error, because the latest catalog has given {@code statement} a plan. */
     private static ExecutablePlan planAgain(Statement statement, Catalog catalog) {
+        if (tryPlan(statement, catalog) instanceof ExecutablePlan plan) {
+            return plan;
+        }
+        throw new PlanChangedException().toError().toException();
+    }
+
+    static @Nullable ExecutablePlan tryPlan(Statement statement, Catalog catalog) {
         try {
             return statement.planner().apply(catalog);
         } catch (SqlException e) {
             e.throwIfAbort();
-            throw new PlanChangedException().toError().toException();
+            return null;
         }
     }
 
@@ -176,12 +246,15 @@ final class SnapshotQueries {
                         .rows();
             }
         }
-        return streamQuery(evaluator, statement, plan, liveTransaction::getCatalog);
+        return streamQuery(evaluator, statement, readIndex, plan, liveTransaction::getCatalog);
     }
 
     private UpdateCursor streamQuery(
-            StepEvaluator evaluator, Statement statement, ExecutablePlan plan, Supplier<Catalog> readCatalog) {
-        int readIndex = snapshot.findReadIndex(statement);
+            StepEvaluator evaluator,
+            Statement statement,
+            int readIndex,
+            ExecutablePlan plan,
+            Supplier<Catalog> readCatalog) {
         snapshot.evaluateAnswered(evaluator);
         return evaluator.getLiveTransaction().streamQuery(readIndex, plan, statement.context(), (source, query) -> {
             retainPlan(evaluator, statement, plan, query.hasPlan());

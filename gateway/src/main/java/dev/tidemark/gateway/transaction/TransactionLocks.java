@@ -196,6 +196,10 @@ final class TransactionLocks {
                 : null;
     }
 
+    boolean holdsLock() {
+        return !confirmedLocks.isEmpty();
+    }
+
     private long getSessionOwnerId() {
         return state.getOptions().session() instanceof LockingSession session ? session.getOwnerId() : ownerId;
     }

@@ -1,9 +1,13 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.outcome.OutcomeSignature.AnsweredQuery;
+import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.gateway.statement.LockingSession;
 import dev.tidemark.gateway.statement.SessionSequences;
 import dev.tidemark.gateway.statement.SystemRelationReader;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastCommitTimestamp that of the session, below which no write is evaluated because it would likely conflict
  * @param leaseWaitRunner runs a wait for a {@linkplain JoinedRowLease lease} without the permit of the session; absent if the transaction
  *     belongs to no session, and then takes no lease
+ * @param answeredQueries returns the queries that the outcome of an id lists
  */
 public record TransactionOptions(
         @Nullable Long asOfTimestamp,
@@ -23,7 +28,28 @@ public record TransactionOptions(
         SystemRelationReader systemRelations,
         @Nullable Consumer<Runnable> leaseWaitRunner,
         @Nullable LockingSession session,
-        @Nullable SessionSequences sequences) {
+        @Nullable SessionSequences sequences,
+        Function<TransactionId, List<AnsweredQuery>> answeredQueries) {
+    /** Creates the options of a transaction whose outcome lists no queries. */
+    public TransactionOptions(
+            @Nullable Long asOfTimestamp,
+            @Nullable Integer replicaIndex,
+            long lastCommitTimestamp,
+            SystemRelationReader systemRelations,
+            @Nullable Consumer<Runnable> leaseWaitRunner,
+            @Nullable LockingSession session,
+            @Nullable SessionSequences sequences) {
+        this(
+                asOfTimestamp,
+                replicaIndex,
+                lastCommitTimestamp,
+                systemRelations,
+                leaseWaitRunner,
+                session,
+                sequences,
+                _ -> List.of());
+    }
+
     /** Creates the options of a transaction that belongs to no session. */
     public TransactionOptions(
             @Nullable Long asOfTimestamp,

@@ -346,6 +346,12 @@ class LockSimulationTest {
                 if (report.error() != null) {
                     throw report.error().toException();
                 }
+                if (report.timestamps().isEmpty()) {
+                    assertThat(ownHolds)
+                            .as("rows of a transaction that ends at its snapshot")
+                            .isEmpty();
+                    return 0;
+                }
                 commits.put(report.timestamps().getFirst(), versions -> {
                     assertThat(versions.entrySet()).as("jobs at the commit").containsAll(receivedVersions.entrySet());
                     versions.putAll(newVersions);

@@ -5,6 +5,7 @@ import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
+import dev.tidemark.core.VersionRange;
 import dev.tidemark.gateway.GatewayOptions;
 import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.gateway.monitor.SystemRelations;
@@ -41,6 +42,7 @@ final class PipelineSimulation {
     private final UnaryOperator<Coordinator> coordinatorWrapper;
     private PlanCache plans;
     private double clientFaultProbability;
+    private boolean usesLatestVersion;
 
     PipelineSimulation(long seed, UnaryOperator<Coordinator> coordinatorWrapper) {
         this.coordinatorWrapper = coordinatorWrapper;
@@ -50,6 +52,11 @@ final class PipelineSimulation {
         limits = random.nextBoolean()
                 ? RequestLimits.DEFAULT
                 : new RequestLimits(random.nextInt(2, 24), 1 << 20, random.nextInt(16, 256));
+    }
+
+    /** Makes the cluster run at the highest version that this release supports. Call it before {@link #createTables}. */
+    void useLatestVersion() {
+        usesLatestVersion = true;
     }
 
     void createTables() {
@@ -73,6 +80,11 @@ final class PipelineSimulation {
         Catalog changed = catalog.withUsersAndSettings(users, catalog.settings())
                 .withRetiredNames(catalog.retiredNames())
                 .withNextVersion();
+        if (usesLatestVersion) {
+            changed = changed.withUsersAndSettings(users, Map.of("tidemark.pooled", "off"))
+                    .withRetiredNames(catalog.retiredNames())
+                    .withClusterVersion(VersionRange.SUPPORTED.max());
+        }
         cluster.call(
                         SequencerProtocol.SUBMIT,
                         new SequencerRequest.Propose(new ControlRecord.CatalogChanged(changed)),

@@ -15,6 +15,17 @@ import org.junit.jupiter.api.Test;
  * <p>{@code -Dsimulation.seed=N} replays one seed, and {@code -Dsimulation.seeds=N} sets how many run.
  */
 class PipelineSimulationTest {
+    /** The outcomes of that version list the queries of their requests. */
+    @Test
+    void resubmissionsFollowTheRulesAtTheLatestClusterVersion() {
+        SimulationSeeds.runSeeds(300, seed -> {
+            PipelineSimulation simulation = new PipelineSimulation(seed, UnaryOperator.identity());
+            simulation.useLatestVersion();
+            simulation.runRequests();
+            return seed;
+        });
+    }
+
     @Test
     void pipelinesAndResubmissionsFollowTheTransactionRules() {
         Set<String> errorStates = SimulationSeeds.runSeeds(300, PipelineSimulationTest::listErrorStates).stream()

@@ -84,6 +84,8 @@ final class ExpressionBinder {
                     ExpressionNode.InList _,
                     ExpressionNode.Quantified _,
                     ExpressionNode.Binary _ -> context.getPlanning().checkExpression(bindNested(node));
+            case ExpressionNode.Not not
+            when not.isInfix() -> context.getPlanning().checkExpression(bindNested(node));
             default -> bindNested(node);
         };
     }
@@ -93,6 +95,10 @@ final class ExpressionBinder {
     }
 
     private Expression bindCompound(ExpressionNode node) {
+        if (scope.hasGroupingSets()
+                && new GroupedPredicates(this).tryBindPredicate(node) instanceof Expression predicate) {
+            return predicate;
+        }
         return switch (node) {
             case ExpressionNode.Default _ ->
                 throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
@@ -115,11 +121,7 @@ final class ExpressionBinder {
                         ComparisonOperator.NOT_DISTINCT,
                         bindCondition(test.operand(), "IS"),
                         new Constant(test.value(), SqlType.BOOLEAN));
-            case ExpressionNode.NotDistinct test ->
-                Expressions.combineConjuncts(RowComparisons.zipRows(
-                        bindElements(test.left()),
-                        bindElements(test.right()),
-                        (left, right) -> functions.resolveComparison(ComparisonOperator.NOT_DISTINCT, left, right)));
+            case ExpressionNode.NotDistinct test -> bindNotDistinct(test);
             case ExpressionNode.Between between -> bindBetween(between);
             case ExpressionNode.InList in -> bindInList(in);
             case ExpressionNode.Quantified quantified ->
@@ -215,6 +217,13 @@ final class ExpressionBinder {
 
     private Expression resolveOperator(String operator, Expression left, Expression right) {
         return functions.resolveOperator(operator, context.refreshType(left), context.refreshType(right));
+    }
+
+    Expression bindNotDistinct(ExpressionNode.NotDistinct test) {
+        return Expressions.combineConjuncts(RowComparisons.zipRows(
+                bindElements(test.left()),
+                bindElements(test.right()),
+                (left, right) -> functions.resolveComparison(ComparisonOperator.NOT_DISTINCT, left, right)));
     }
 
     private Expression bindBetween(ExpressionNode.Between between) {

@@ -148,15 +148,16 @@ final class Scope {
         return copy;
     }
 
+    boolean hasGroupingSets() {
+        return hasGroupingSets;
+    }
+
     /**
      * Returns {@code operand} for a construct that is bound to other operators, as {@code a IS NOT NULL} is to {@code NOT (a IS NULL)}.
      * Such a part is not in the text, so it must not equal a key of a grouping set.
      */
     Expression markRewrittenOperand(Expression operand) {
-        return hasGroupingSets
-                ? new Expression.Coalesce(
-                        List.of(new Expression.Constant(null, operand.type()), operand), operand.type())
-                : operand;
+        return hasGroupingSets ? GroupedPredicates.Marker.REWRITTEN.markExpression(operand) : operand;
     }
 
     /** Returns the grouping of the innermost query level that has one of the columns {@code ids}, or else of this one. It is null where aggregates are not allowed. */

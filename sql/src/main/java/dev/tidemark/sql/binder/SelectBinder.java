@@ -16,7 +16,9 @@ import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 
@@ -113,13 +115,40 @@ final class SelectBinder {
         ExpressionBinder binder = new ExpressionBinder(
                 context, scope.withGroupingSets(hasGroupingSets), Clause.createRowClause("GROUP BY", deferred));
         SelectList list = items.withOutputs(outputs);
+        Map<Expression, List<Integer>> outputIndexesByKey = new HashMap<>();
         return new GroupingSets(node -> {
                     Expression key = list.bindKey(node, "GROUP BY", true, binder, repeatedKeys::intern);
-                    return hasGroupingSets && ColumnSets.readsNoColumn(key)
-                            ? replaceConstantKey(key, list, list.findOutputIndex(node, "GROUP BY", true, binder))
-                            : key;
+                    if (!hasGroupingSets) {
+                        return key;
+                    }
+                    int namedIndex = list.findOutputIndex(node, "GROUP BY", true, binder);
+                    return ColumnSets.readsNoColumn(key)
+                            ? replaceConstantKey(key, list, namedIndex)
+                            : separateKey(
+                                    key,
+                                    namedIndex >= 0
+                                            ? namedIndex
+                                            : list.outputs().indexOf(key),
+                                    outputIndexesByKey.computeIfAbsent(key, _ -> new ArrayList<>()));
                 })
                 .expandClause(Objects.requireNonNullElse(select.groupBy(), List.of()));
+    }
+
+    /**
+     * As in PostgreSQL, equal keys that name different outputs are different keys. Returns the one for the output at {@code index}.
+     *
+     * @param namedIndexes those of the outputs that {@code key} has named so far
+     */
+    private Expression separateKey(Expression key, int index, List<Integer> namedIndexes) {
+        if (!namedIndexes.contains(index)) {
+            namedIndexes.add(index);
+            if (namedIndexes.size() > 1) {
+                Expression previous = outputs.get(namedIndexes.get(namedIndexes.size() - 2));
+                outputs = new ArrayList<>(outputs);
+                outputs.set(index, GroupedPredicates.Marker.REPEATED.markExpression(previous));
+            }
+        }
+        return index < 0 ? key : outputs.get(index);
     }
 
     /**

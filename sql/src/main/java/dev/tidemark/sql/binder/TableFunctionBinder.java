@@ -106,7 +106,25 @@ final class TableFunctionBinder {
                 .toList();
         Projection projection = planning.materialize(rows, values);
         return new FromBinder.Source(
-                projection.relation(), FromBinder.createFields(function.name().name(), names, projection.columns()));
+                forceEvaluation(projection),
+                FromBinder.createFields(function.name().name(), names, projection.columns()));
+    }
+
+    /** Returns the rows of {@code projection} with a condition that is always true, so that an invalid value of an unused column fails too. */
+    private Relation forceEvaluation(Projection projection) {
+        List<Expression> converted = projection.columns().stream()
+                .filter(column ->
+                        !column.type().equals(SqlType.TEXT) && column.type().kind() != TypeKind.JSON)
+                .<Expression>map(column -> column)
+                .toList();
+        if (converted.isEmpty()) {
+            return projection.relation();
+        }
+        Functions functions = context.getFunctions();
+        Expression nullCount = functions.resolveFunction("num_nulls", converted);
+        return Relations.createFilter(
+                projection.relation(),
+                List.of(functions.resolveOperator(">=", nullCount, new Constant(0L, SqlType.INT4))));
     }
 
     private Expression extractMember(Expression object, String name, SqlType type) {

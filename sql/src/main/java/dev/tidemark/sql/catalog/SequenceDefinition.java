@@ -1,5 +1,6 @@
 package dev.tidemark.sql.catalog;
 
+import com.google.common.primitives.UnsignedLongs;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -50,12 +51,10 @@ public record SequenceDefinition(
 
     /** Returns the value for {@code count}, or throws 2200H if the sequence has ended before it. */
     public long computeValue(long count) {
-        // The distances are unsigned, because a range can be wider than the greatest long.
         boolean ascends = range.increment > 0;
         long step = Math.abs(range.increment);
         long stepCount = counter.isUsed ? count : count - 1;
-        long availableCount =
-                Long.divideUnsigned(ascends ? range.maximum - counter.value : counter.value - range.minimum, step);
+        long availableCount = countAvailableSteps();
         if (Long.compareUnsigned(stepCount, availableCount) <= 0) {
             return counter.value + stepCount * range.increment;
         }
@@ -69,6 +68,24 @@ public record SequenceDefinition(
         long index = stepCount - availableCount - 1;
         return (ascends ? range.minimum : range.maximum)
                 + (cycleLength == 0 ? index : Long.remainderUnsigned(index, cycleLength)) * range.increment;
+    }
+
+    /** Returns the last value that the counts up to {@code usedCount} have yielded, or the first value if they have yielded none. */
+    public long computeCurrentValue(long usedCount) {
+        if (usedCount == 0) {
+            return counter.value;
+        }
+        long stepCount = counter.isUsed ? usedCount : usedCount - 1;
+        return range.cycles
+                ? computeValue(usedCount)
+                : counter.value + UnsignedLongs.min(stepCount, countAvailableSteps()) * range.increment;
+    }
+
+    /** The result is unsigned, because a range can be wider than the greatest long. */
+    private long countAvailableSteps() {
+        return Long.divideUnsigned(
+                range.increment > 0 ? range.maximum - counter.value : counter.value - range.minimum,
+                Math.abs(range.increment));
     }
 
     public SequenceDefinition withName(@Nullable String newName) {

@@ -11,6 +11,7 @@ import dev.tidemark.sql.catalog.CommentTarget;
 import dev.tidemark.sql.catalog.Privileges;
 import dev.tidemark.sql.catalog.Publications;
 import dev.tidemark.sql.catalog.SequenceDefinition;
+import dev.tidemark.sql.catalog.Sequences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.catalog.TypeDefinition;
@@ -238,11 +239,22 @@ final class CatalogEditor {
             throw new SqlException(
                     SqlState.RESERVED_NAME, "relation name \"" + name + "\" is reserved because it starts with \"$\"");
         }
-        boolean isUnused = findRelation(name) == null;
+        boolean isUnused = findRelation(name) == null && !isDerivedSequenceName(name);
         if (!isUnused) {
             reportConflict(ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
         }
         return isUnused;
+    }
+
+    /** Returns whether the sequence of a column had {@code name} before the step, and that column's table still exists. */
+    private boolean isDerivedSequenceName(String name) {
+        return name.contains("_seq")
+                && Sequences.listSequences(original).values().stream()
+                        .anyMatch(sequence -> name.equals(sequence.name())
+                                && !(sequences.get(sequence.id()) instanceof SequenceDefinition stored
+                                        && stored.name() != null)
+                                && sequence.owner() instanceof SequenceDefinition.Owner owner
+                                && tables.containsKey(owner.tableId()));
     }
 
     /** Returns {@code name} if it is present and unused, or else a generated one. */

@@ -85,8 +85,10 @@ public final class DdlPlanner {
                             MaterializedViews.reconcileStorage(
                                     StoredLiterals.resolveLiterals(
                                             catalog,
-                                            CommentEditor.removeStaleComments(GrantEditor.removeStaleGrants(
-                                                    SequenceEditor.keepNames(catalog, result.catalog()))),
+                                            CommentEditor.removeStaleComments(
+                                                    GrantEditor.removeStaleGrants(SequenceEditor.nameNewSequences(
+                                                            catalog,
+                                                            SequenceEditor.keepNames(catalog, result.catalog())))),
                                             context),
                                     context),
                             result.writes(),

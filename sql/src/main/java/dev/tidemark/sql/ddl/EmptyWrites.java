@@ -1,5 +1,6 @@
 package dev.tidemark.sql.ddl;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ForeignKey;
@@ -35,7 +36,30 @@ public final class EmptyWrites {
                         .filter(key -> key.isDeferrable() && !isRetained(key, child.id(), original, changed)))
                 .map(ForeignKey::name)
                 .toList();
-        return names.isEmpty() ? null : createWrite(new ConstraintTiming(names, false, true));
+        return names.isEmpty()
+                ? null
+                : createWrite(new ConstraintTiming(names, false, true, findNewName(names, original, changed)));
+    }
+
+    /** Returns the name that {@code changed} gives the only key of {@code names}, or null if it does not rename that. */
+    private static @Nullable String findNewName(List<String> names, Catalog original, Catalog changed) {
+        if (names.size() != 1 || !original.hasReached(ClusterVersion.V0_6)) {
+            return null;
+        }
+        for (TableDefinition table : original.tables().values()) {
+            List<ForeignKey> keys = table.foreignKeys();
+            if (changed.tables().get(table.id()) instanceof TableDefinition later
+                    && later.foreignKeys().size() == keys.size()) {
+                for (int index = 0; index < keys.size(); index++) {
+                    ForeignKey key = later.foreignKeys().get(index);
+                    if (!key.equals(keys.get(index))
+                            && key.withName(names.getFirst()).equals(keys.get(index))) {
+                        return key.name();
+                    }
+                }
+            }
+        }
+        return null;
     }
 
     private static boolean isRetained(ForeignKey key, int childId, Catalog original, Catalog changed) {

@@ -1,6 +1,7 @@
 package dev.tidemark.sql.ddl;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -25,12 +26,15 @@ import dev.tidemark.sql.syntax.QualifiedName;
 import dev.tidemark.sql.syntax.SequenceOptions;
 import dev.tidemark.sql.syntax.SequenceOptions.Kind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, changes and drops sequences, and keeps them consistent with the columns that own or call them. */
@@ -210,6 +214,39 @@ record SequenceEditor(CatalogEditor catalog) {
         }
     }
 
+    /** Returns {@code changed}, in which each sequence that {@code original} lacks stores PostgreSQL's name for it if it would derive another. */
+    static Catalog nameNewSequences(Catalog original, Catalog changed) {
+        if (changed.tables().equals(original.tables())) {
+            return changed;
+        }
+        Map<Integer, SequenceDefinition> earlier = Sequences.listSequences(original);
+        Map<Integer, SequenceDefinition> sequences = Sequences.listSequences(changed);
+        Map<Integer, SequenceDefinition> stored = new TreeMap<>(changed.sequences());
+        Set<String> earlierNames =
+                earlier.values().stream().map(SequenceDefinition::getName).collect(Collectors.toSet());
+        Map<Boolean, List<SequenceDefinition>> byNovelty = sequences.values().stream()
+                .collect(Collectors.partitioningBy(sequence -> !earlier.containsKey(sequence.id())
+                        && !earlierNames.contains(sequence.getName())
+                        && !(stored.get(sequence.id()) instanceof SequenceDefinition named && named.name() != null)));
+        Set<String> usedNames =
+                new HashSet<>(Lists.transform(byNovelty.getOrDefault(false, List.of()), SequenceDefinition::getName));
+        Supplier<CatalogEditor> editor = Suppliers.memoize(() -> new CatalogEditor(changed));
+        for (SequenceDefinition sequence : byNovelty.getOrDefault(true, List.of())) {
+            Owner owner = Objects.requireNonNull(sequence.owner());
+            TableDefinition table = changed.getTable(owner.tableId());
+            String name = CatalogEditor.generateName(
+                    table.name(),
+                    List.of(table.columns().get(owner.position()).name()),
+                    "seq",
+                    candidate -> editor.get().findRelation(candidate) != null || !usedNames.add(candidate));
+            // A stored name can displace a derived one, so all later ones are stored too.
+            if (!name.equals(sequence.name()) || !stored.equals(changed.sequences())) {
+                stored.put(sequence.id(), sequence.withName(name));
+            }
+        }
+        return stored.equals(changed.sequences()) ? changed : changed.withSequences(stored);
+    }
+
     private void updateDefault(
             TableDefinition table,
             int position,
@@ -269,7 +306,7 @@ record SequenceEditor(CatalogEditor catalog) {
                     options,
                     new Counter(catalog.allocateId(), options.getNumber(Kind.RESTART, start, start), false));
         }
-        SequenceDefinition changed = createChecked(old, options, old.counter());
+        SequenceDefinition changed = createChecked(old, options, null);
         if (changed.range().increment() != old.range().increment()
                 || ((old.range().cycles() || changed.range().cycles())
                         && !changed.range().equals(old.range()))) {
@@ -278,8 +315,10 @@ record SequenceEditor(CatalogEditor catalog) {
         return changed;
     }
 
-    /** As in PostgreSQL, a bound that was that of the old type follows a new type. */
-    private static SequenceDefinition createChecked(SequenceDefinition old, SequenceOptions options, Counter counter) {
+    /** As in PostgreSQL, a bound that was that of the old type follows a new type. Without {@code newCounter}, {@link SequenceBounds} checks the current value. */
+    private static SequenceDefinition createChecked(
+            SequenceDefinition old, SequenceOptions options, @Nullable Counter newCounter) {
+        Counter counter = Objects.requireNonNullElse(newCounter, old.counter());
         SqlType type = Objects.requireNonNullElse(options.type(), old.type());
         check(
                 ColumnChanges.isInteger(type),
@@ -307,7 +346,7 @@ record SequenceEditor(CatalogEditor catalog) {
                 minimum >= ~typeMaximum && maximum <= typeMaximum,
                 "MINVALUE (%d) or MAXVALUE (%d) is out of range for type %s".formatted(minimum, maximum, type));
         check(minimum < maximum, "MINVALUE (%d) must be less than MAXVALUE (%d)".formatted(minimum, maximum));
-        for (long value : List.of(start, counter.value())) {
+        for (long value : List.of(start, newCounter == null ? start : newCounter.value())) {
             check(
                     value >= minimum && value <= maximum,
                     "START or RESTART value (%d) must be between %d and %d".formatted(value, minimum, maximum));

@@ -44,6 +44,10 @@ public final class RowLockIds {
         return new Expression.Call(FUNCTION, List.copyOf(arguments), SqlType.INT8);
     }
 
+    public static boolean isCall(Expression.Call call) {
+        return call.function().equals(FUNCTION);
+    }
+
     static Evaluator compileCall(Evaluator[] arguments) {
         return (row, context) -> {
             @Nullable Object[] key = new Object[arguments.length - 1];

@@ -16,6 +16,7 @@ import dev.tidemark.sql.value.Integers;
 import dev.tidemark.sql.value.Json;
 import dev.tidemark.sql.value.JsonText;
 import dev.tidemark.sql.value.Numerics;
+import dev.tidemark.sql.value.SingleByteChars;
 import dev.tidemark.sql.value.ValueErrors;
 import dev.tidemark.sql.value.ValueFormats;
 import java.math.BigDecimal;
@@ -194,7 +195,11 @@ final class CastRules {
                         keepsValue ? IDENTITY : createParser(target));
             }
             Converter fromText = target == TypeKind.BPCHAR ? createParser(target) : IDENTITY;
-            addRule(TypeKind.CHAR, target, target == TypeKind.TEXT ? IMPLICIT : ASSIGNMENT, fromText);
+            addRule(
+                    TypeKind.CHAR,
+                    target,
+                    target == TypeKind.TEXT ? IMPLICIT : ASSIGNMENT,
+                    (value, zone) -> fromText.convertValue(SingleByteChars.formatText((String) value), zone));
             addRule(target, TypeKind.CHAR, ASSIGNMENT, createParser(TypeKind.CHAR));
             addRule(
                     TypeKind.BOOLEAN,

@@ -11,6 +11,9 @@ import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import dev.tidemark.sql.value.Texts;
 import dev.tidemark.sql.value.TypeNames;
 import java.util.EnumSet;
@@ -70,6 +73,28 @@ public final class ObjectIdentifiers {
 
     static boolean isLookUp(Expression.Call call) {
         return call.function().equals(LOOK_UP);
+    }
+
+    /** Returns {@code plan} with the result under {@code context} in place of each look-up of a parameter, and so without its list of all names. */
+    public static Plan resolveLookUps(Plan plan, StatementContext context) {
+        return Plans.mapNode(
+                plan,
+                input -> resolveLookUps(input, context),
+                expression -> Expressions.rewrite(expression, node -> resolveLookUp(node, context)));
+    }
+
+    private static Expression resolveLookUp(Expression node, StatementContext context) {
+        if (!(node instanceof Expression.Call call && isLookUp(call))
+                || !Expressions.collectColumns(call).isEmpty()
+                || Expressions.isVolatile(call)) {
+            return node;
+        }
+        try {
+            return new Expression.Constant(ExpressionCompiler.compile(call).evaluate(Row.EMPTY, context), call.type());
+        } catch (SqlException _) {
+            // The plan raises the error if it reaches the call.
+            return node;
+        }
     }
 
     static Row describeType(SqlType type) {

@@ -230,7 +230,8 @@ public final class OperatorResolver {
     }
 
     private static boolean sharesRepresentation(TypeKind source, TypeKind target) {
-        return (CastRules.isInteger(source) && (CastRules.isInteger(target) || target == TypeKind.OID))
+        return (CastRules.isInteger(source) && CastRules.isInteger(target))
+                || (source == TypeKind.INT8 && target == TypeKind.OID)
                 || (FLOAT_KINDS.contains(source) && FLOAT_KINDS.contains(target))
                 || (PLAIN_STRING_KINDS.contains(source) && PLAIN_STRING_KINDS.contains(target));
     }

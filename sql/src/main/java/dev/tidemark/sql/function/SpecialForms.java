@@ -38,6 +38,10 @@ final class SpecialForms {
                                 Ascii.toUpperCase(name),
                                 arguments.stream().map(Expression::type).toList()),
                         arguments);
+                if (type.kind() == TypeKind.JSON) {
+                    throw new SqlException(
+                            SqlState.UNDEFINED_FUNCTION, "could not identify a comparison function for type json");
+                }
                 List<Expression> operands = arguments.stream()
                         .map(argument -> functions.coerceResult(argument, type))
                         .toList();

@@ -129,7 +129,7 @@ final class ExpressionBuilder {
                                 buildExpression(comparison.right),
                                 Tokens.getPosition(comparison.operator));
             }
-            case NotContext not -> new ExpressionNode.Not(buildExpression(not.expression()));
+            case NotContext not -> new ExpressionNode.Not(buildExpression(not.expression()), false);
             case BetweenContext between ->
                 negateIf(
                         between.NOT() != null,
@@ -449,6 +449,6 @@ final class ExpressionBuilder {
     }
 
     private static ExpressionNode negateIf(boolean negated, ExpressionNode operand) {
-        return negated ? new ExpressionNode.Not(operand) : operand;
+        return negated ? new ExpressionNode.Not(operand, true) : operand;
     }
 }

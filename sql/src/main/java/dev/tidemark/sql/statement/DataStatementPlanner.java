@@ -89,6 +89,7 @@ final class DataStatementPlanner {
                 columns,
                 namedColumns,
                 context.dependsOnCatalog(),
+                context.getSchemaTracker().looksUpNames(),
                 locks,
                 callsSystemFunction,
                 statistics.listMissingProbes(),
@@ -201,7 +202,7 @@ final class DataStatementPlanner {
             }
         }
         return new Action.Write(EmptyWrites.createWrite(new ConstraintTiming(
-                set.names().stream().map(QualifiedName::name).toList(), set.deferred(), false)));
+                set.names().stream().map(QualifiedName::name).toList(), set.deferred(), false, null)));
     }
 
     private Action planInsert(DataStatement.Insert insert) {
@@ -242,6 +243,7 @@ final class DataStatementPlanner {
             refuseLocks("AS OF");
         }
         columns = describeColumns(query);
+        locks = new LockPlanner(split.query().relation(), this::planQuery).addClaim(locks, split.query());
         return new Action.Query(
                 planQuery(split.query()), bindTimestamp(select.asOf(), "AS OF"), changes, split.outputs());
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param limit the query's LIMIT. As in PostgreSQL, the rows of {@code offset} are locked too.
  * @param isCorrelated whether skipping a row can add any other row to the candidates
  * @param parameterIndex the first of the hidden parameters of this plan, which follow those of the statement
+ * @param claim present if this is the only plan of a SELECT that skips rows
  */
 public record LockPlan(
         List<Target> targets,
@@ -29,10 +30,45 @@ public record LockPlan(
         @Nullable Expression limit,
         @Nullable Expression offset,
         boolean isCorrelated,
-        int parameterIndex) {
+        int parameterIndex,
+        @Nullable Claim claim) {
+    public LockPlan(
+            List<Target> targets,
+            StatementPlan.Query candidates,
+            @Nullable Expression limit,
+            @Nullable Expression offset,
+            boolean isCorrelated,
+            int parameterIndex) {
+        this(targets, candidates, limit, offset, isCorrelated, parameterIndex, null);
+    }
+
+    /**
+     * The whole statement, restricted to the rows that it has locked, so that it reads no other row of a queue.
+     *
+     * @param keyParameterIndex the first of the hidden parameters that hold an array of the locked values for each column of a candidate
+     */
+    public record Claim(StatementPlan.Query query, int keyParameterIndex) {}
+
     /** A table whose rows are locked. {@code keyColumns} are the positions of its primary key in a candidate. */
     public record Target(
             int tableId, List<Integer> keyColumns, LockingClause.Mode mode, LockingClause.WaitPolicy waitPolicy) {}
+
+    public LockPlan withClaim(Claim newClaim) {
+        return new LockPlan(targets, candidates, limit, offset, isCorrelated, parameterIndex, newClaim);
+    }
+
+    /** Returns {@code context} with the key parameters of {@link #claim} for the candidates {@code rows}. */
+    public StatementContext bindKeys(StatementContext context, List<Row> rows) {
+        int startIndex = Objects.requireNonNull(claim).keyParameterIndex();
+        @Nullable
+        Object[] values = Arrays.copyOf(context.parameters().getValues(), startIndex + candidates.outputWidth());
+        for (int column = 0; column < candidates.outputWidth(); column++) {
+            int position = column;
+            values[startIndex + column] = Row.of(
+                    rows.stream().map(row -> row.get(position)).distinct().toArray());
+        }
+        return context.withParameters(Row.of(values));
+    }
 
     /** Returns {@code context} with values for the hidden parameters of this plan. */
     public StatementContext bindParameters(StatementContext context, Collection<Long> skippedIds, long candidateCount) {

@@ -5,11 +5,15 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.BoundQuery;
 import dev.tidemark.sql.binder.LockedRows;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.expression.RowLockIds;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.StatementPlan;
+import dev.tidemark.sql.syntax.LockingClause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -31,6 +35,58 @@ final class LockPlanner {
                 .filter(locked -> !locked.targets().isEmpty())
                 .map(this::planLock)
                 .toList();
+    }
+
+    /** Returns {@code locks}, those of the SELECT {@code query}, with a {@link LockPlan.Claim} if exactly one of them skips rows. */
+    List<LockPlan> addClaim(List<LockPlan> locks, BoundQuery query) {
+        List<LockPlan> skipping = locks.stream()
+                .filter(lock -> lock.hasWaitPolicy(LockingClause.WaitPolicy.SKIP_LOCKED))
+                .toList();
+        if (skipping.size() != 1) {
+            return locks;
+        }
+        LockPlan lock = skipping.getFirst();
+        int keyParameterIndex =
+                locks.stream().mapToInt(LockPlan::parameterIndex).max().orElseThrow() + LockedRows.PARAMETER_COUNT;
+        Relation restricted = Relations.mapExpressions(
+                statement,
+                expression -> Expressions.rewrite(expression, node -> restrictToKeys(node, lock, keyParameterIndex)));
+        LockPlan.Claim claim = new LockPlan.Claim(
+                queryPlanner.apply(
+                        new BoundQuery(restricted, query.names(), query.outputs(), query.order(), query.origins())),
+                keyParameterIndex);
+        return locks.stream()
+                .map(other -> other.equals(lock) ? lock.withClaim(claim) : other)
+                .toList();
+    }
+
+    /** If {@code node} is the condition with which {@code lock} omits the skipped rows of a table, adds one that selects its locked keys. */
+    private static Expression restrictToKeys(Expression node, LockPlan lock, int keyParameterIndex) {
+        if (!(node instanceof Expression.Not(Expression.AnyComparison comparison)
+                        && comparison.left() instanceof Expression.Call lockId
+                        && comparison.array() instanceof Expression.Parameter skippedIds)
+                || skippedIds.index() != lock.parameterIndex()
+                || !RowLockIds.isCall(lockId)) {
+            return node;
+        }
+        List<LockPlan.Target> targets = lock.targets().stream()
+                .filter(target -> lockId.arguments().getFirst() instanceof Expression.Constant tableId
+                        && Long.valueOf(target.tableId()).equals(tableId.value()))
+                .toList();
+        List<Expression> conditions = new ArrayList<>(List.of(node));
+        // The condition does not tell which target of a table that is joined with itself it belongs to.
+        for (int index = 0; targets.size() == 1 && index < lockId.arguments().size() - 1; index++) {
+            Expression key = lockId.arguments().get(index + 1);
+            if (!key.type().isArray()) {
+                int parameterIndex =
+                        keyParameterIndex + targets.getFirst().keyColumns().get(index);
+                conditions.add(new Expression.AnyComparison(
+                        ComparisonOperator.EQUAL,
+                        key,
+                        new Expression.Parameter(parameterIndex, key.type().toArrayType())));
+            }
+        }
+        return Expressions.combineConjuncts(conditions);
     }
 
     private LockPlan planLock(LockedRows locked) {

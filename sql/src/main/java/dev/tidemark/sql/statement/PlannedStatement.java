@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the columns of the rows that the client receives, or null if the statement returns no rows
  * @param namedColumns for each table and view that it reads by name, the positions of the table columns that it names
  * @param dependsOnCatalog whether another catalog could give it another meaning
+ * @param looksUpNames whether it casts anything but a literal to {@code regclass}, as {@code to_regclass} does
  * @param locks what its locking clauses cover
  * @param callsSystemFunction whether it calls one, whose side effects no rollback undoes
  * @param probes what an execution can evaluate to get a better plan; empty if the plan is the best for any data
@@ -27,12 +28,13 @@ public record PlannedStatement(
         @Nullable List<ResultColumn> columns,
         Map<Integer, Set<Integer>> namedColumns,
         boolean dependsOnCatalog,
+        boolean looksUpNames,
         List<LockPlan> locks,
         boolean callsSystemFunction,
         List<Probe> probes,
         Map<Integer, Set<Privilege>> privileges) {
     /** Creates a statement that names no relation when it is planned. */
     public PlannedStatement(Action action, List<SqlType> parameterTypes, @Nullable List<ResultColumn> columns) {
-        this(action, parameterTypes, columns, Map.of(), false, List.of(), false, List.of(), Map.of());
+        this(action, parameterTypes, columns, Map.of(), false, false, List.of(), false, List.of(), Map.of());
     }
 }

@@ -22,7 +22,8 @@ public sealed interface ExpressionNode {
     /** A binary operator, comparisons and LIKE included, by its PostgreSQL name. */
     record Binary(String operator, ExpressionNode left, ExpressionNode right, int position) implements ExpressionNode {}
 
-    record Not(ExpressionNode operand) implements ExpressionNode {}
+    /** {@code isInfix} is whether it is part of the syntax of {@code operand}, as in {@code NOT IN} or {@code IS DISTINCT FROM}. */
+    record Not(ExpressionNode operand, boolean isInfix) implements ExpressionNode {}
 
     /** AND if {@code isConjunction}, else OR. */
     record Connective(boolean isConjunction, List<ExpressionNode> operands) implements ExpressionNode {}

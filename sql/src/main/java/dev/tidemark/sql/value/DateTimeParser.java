@@ -34,7 +34,8 @@ final class DateTimeParser {
                     "(?<year>\\d{3,7})([-/.])(?<month>\\d{1,2}|[a-z]{3,9})\\2(?<day>\\d{1,2})",
                     "(?<month>\\d{1,2})([-/.])(?<day>\\d{1,2})\\2(?<year>\\d{2,7})",
                     "(?<year>\\d{4}|\\d{2})(?<month>\\d{2})(?<day>\\d{2})",
-                    MONTH_NAME + "(?:-|\\s+)(?<day>\\d{1,2})(?:-|[,\\s]+)(?<year>\\d{2,7})",
+                    MONTH_NAME + "-(?<day>\\d{1,2})-(?<year>\\d{2,7})",
+                    MONTH_NAME + "\\s+(?<day>\\d{1,2})[,\\s]+(?<year>\\d{2,7})",
                     "(?<day>\\d{1,2})-" + MONTH_NAME + "-(?<year>\\d{2,7})",
                     "(?<day>\\d{1,2})\\s+" + MONTH_NAME + "[,\\s]+(?<year>\\d{2,7})")
             .map(form -> Pattern.compile(form + "(?![\\d:-])"))

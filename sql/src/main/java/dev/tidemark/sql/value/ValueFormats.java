@@ -86,7 +86,7 @@ public final class ValueFormats {
             case TEXT, VARCHAR, UNKNOWN, VOID -> text;
             case BPCHAR -> Texts.splitPadding(text);
             case NAME -> Texts.truncateUtf8(text, MAX_NAME_LENGTH);
-            case CHAR -> Texts.sliceCharacters(text, 0, 1);
+            case CHAR -> SingleByteChars.parseText(text);
             case UUID -> parseUuid(text);
             case ENUM -> EnumValues.parseLabel(text, type);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> {
@@ -123,8 +123,8 @@ public final class ValueFormats {
         }
         return switch (type.kind()) {
             case BOOLEAN -> (Boolean) value ? "t" : "f";
-            case INT2, INT4, INT8, OID, TEXT, VARCHAR, UNKNOWN, VOID, NAME, CHAR, UUID, JSON, JSONB, XID8 ->
-                value.toString();
+            case INT2, INT4, INT8, OID, TEXT, VARCHAR, UNKNOWN, VOID, NAME, UUID, JSON, JSONB, XID8 -> value.toString();
+            case CHAR -> SingleByteChars.formatText((String) value);
             case PG_LSN -> LsnFormat.formatText((Long) value);
             case ENUM -> EnumValues.getLabel((String) value);
             case FLOAT4, FLOAT8 -> Floats.formatText((Double) value, type.kind());

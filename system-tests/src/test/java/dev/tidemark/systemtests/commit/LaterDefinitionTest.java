@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Beside another session's DDL, a block receives only results and errors that hold together at one timestamp, or else 40001. */
 class LaterDefinitionTest extends ThreeNodeFixture {
@@ -90,6 +91,25 @@ class LaterDefinitionTest extends ThreeNodeFixture {
         assertThat(runAfterDdl(query, "CREATE TABLE old_depots (id int)", query + "; " + commit))
                 .isEqualTo("C(COMMIT) Z(I)");
         assertThat(runAfterDdl(query + "; " + creation + "; " + query, "DROP TABLE scans", commit))
+                .isEqualTo("C(COMMIT) Z(I)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " FROM (SELECT count(*) FROM notes) n"})
+    void relationLookUpReadsTheSnapshotAndIsValidated(String from) {
+        String creation = "CREATE TABLE report (id int)";
+        String lookUp = "SELECT to_regclass('report') IS NULL";
+        assertThat(runAfterDdl("TABLE notes", creation, lookUp + from)).contains("D(t)");
+        assertThat(runAfterDdl(
+                        "TABLE notes",
+                        creation,
+                        lookUp + ", EXISTS (SELECT FROM pg_class WHERE relname = 'report')" + from))
+                .contains("D(t,f)");
+        assertThat(runAfterDdl("TABLE notes", creation, "TABLE pg_tables; SELECT to_regclass('notes')" + from))
+                .contains("D(notes)");
+        String commit = "; INSERT INTO notes VALUES (1); COMMIT";
+        assertThat(runAfterDdl("TABLE notes", creation, lookUp + from + commit)).contains("E(40001)");
+        assertThat(runAfterDdl("TABLE notes", creation, "SELECT to_regclass('notes')" + from + commit))
                 .isEqualTo("C(COMMIT) Z(I)");
     }
 

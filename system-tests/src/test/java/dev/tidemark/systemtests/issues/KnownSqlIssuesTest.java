@@ -2,7 +2,6 @@ package dev.tidemark.systemtests.issues;
 
 import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.systemtests.fixture.CommandResult;
@@ -17,15 +16,6 @@ class KnownSqlIssuesTest extends KnownIssueFixture {
     /** {@code expectedSqlStates} is a regular expression. Statements are separated by semicolons. */
     @ParameterizedTest(name = "{0}: {3}")
     @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
-            K541 | 22023 | CREATE SEQUENCE tickets; SELECT nextval('tickets') FROM generate_series(1, 30) | ALTER SEQUENCE tickets MAXVALUE 15
-            K541 | 00000 | CREATE SEQUENCE vouchers; SELECT nextval('vouchers') FROM generate_series(1, 30) | ALTER SEQUENCE vouchers MINVALUE 5 START 5
-            K814 | 42P07 | CREATE TABLE ramps (id serial) | CREATE TABLE ramps_id_seq (id int)
-            K546 | 22P02 | SELECT 1 | SELECT a FROM jsonb_to_recordset('[{"a": 1, "b": "two"}]') AS r (a int, b int)
-            K546 | 22023 | SELECT 1 | SELECT date_trunc('week', timestamptz '-infinity', 'No/Zone')
-            K546 | 22007 | SELECT 1 | SELECT date 'March-3, 2020'
-            K546 | 42883 | SELECT 1 | SELECT greatest(json '[]', json '{}')
-            K546 | 00000 | CREATE TABLE racks (id int PRIMARY KEY); CREATE TABLE bins (rack_id int CONSTRAINT in_rack REFERENCES racks DEFERRABLE); \
-            BEGIN; SET CONSTRAINTS in_rack DEFERRED; ALTER TABLE bins RENAME CONSTRAINT in_rack TO on_rack | INSERT INTO bins VALUES (4)
             K583 | 00000 | CREATE TABLE lanes (number int); CREATE UNIQUE INDEX ON lanes (coalesce(number, -1)); ALTER TABLE lanes ALTER number TYPE bigint \
             | INSERT INTO lanes VALUES (3) ON CONFLICT (coalesce(number, -1)) DO NOTHING
             K583 | 00000 | SELECT 1 | CREATE TABLE shifts (started_at timestamptz, local_time timestamp GENERATED ALWAYS AS (started_at AT TIME ZONE 'Asia/Tokyo') STORED)
@@ -45,15 +35,6 @@ class KnownSqlIssuesTest extends KnownIssueFixture {
         String sqlState = executeForSqlState(client, statement);
 
         expectFailure(bug, () -> assertThat(sqlState).matches(expectedSqlStates));
-    }
-
-    @Test
-    void negatedPredicateDoesNotMatchTheKeyOfAnotherGroupingSet() throws Exception {
-        long valueCount = readLong(client, """
-                SELECT count(is_other) FROM (SELECT n, n NOT IN (4, 5) AS is_other FROM generate_series(3, 6) n
-                GROUP BY GROUPING SETS ((n), (n IN (4, 5)))) AS sets WHERE n IS NOT NULL""");
-
-        expectFailure("K812", () -> assertThat(valueCount).isEqualTo(4));
     }
 
     @Test

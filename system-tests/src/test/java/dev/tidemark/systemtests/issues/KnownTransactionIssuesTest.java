@@ -4,7 +4,6 @@ import static dev.tidemark.core.ExpectedFailure.allowFailure;
 import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
-import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -20,44 +19,6 @@ import org.junit.jupiter.api.Test;
 class KnownTransactionIssuesTest extends KnownIssueFixture {
     KnownTransactionIssuesTest() {
         super("partitions=2", "history-retention-seconds=5");
-    }
-
-    @Test
-    void claimWithASubqueryCommitsAfterAJobWithALowerIdHasArrived() throws Exception {
-        executeAll(
-                otherClient,
-                "CREATE TABLE tasks (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, name text)",
-                "CREATE TABLE paused_tasks (name text)",
-                "BEGIN",
-                "INSERT INTO tasks (name) VALUES ('slow') RETURNING id");
-        executeAll(client, "INSERT INTO tasks (name) VALUES ('fast')", "BEGIN");
-        long claimedId = readLong(
-                client,
-                "SELECT id FROM tasks WHERE name NOT IN (TABLE paused_tasks) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
-        executeAll(otherClient, "COMMIT");
-
-        expectFailure("K536", () -> assertSuccess(client, "DELETE FROM tasks WHERE id = " + claimedId, "COMMIT"));
-    }
-
-    @Test
-    void emptyClaimCommitsAfterAJobHasArrived() throws Exception {
-        executeAll(client, "CREATE TABLE pickups (id int PRIMARY KEY)", "BEGIN");
-        executeAll(client, "SELECT id FROM pickups ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
-        executeAll(otherClient, "INSERT INTO pickups VALUES (8)");
-
-        expectFailure("K581", () -> assertSuccess(client, "COMMIT"));
-    }
-
-    @Test
-    void relationLookUpAgreesWithTheCatalogTables() throws Exception {
-        executeAll(client, "CREATE TABLE yards AS SELECT 1 AS id", "BEGIN READ ONLY", "TABLE yards");
-        executeAll(otherClient, "CREATE TABLE gates (id int)");
-
-        long agreementCount = readLong(client, """
-                SELECT count(*) FROM yards
-                WHERE (to_regclass('gates') IS NULL) = NOT EXISTS (SELECT FROM pg_class WHERE relname = 'gates')""");
-
-        expectFailure("K857", () -> assertThat(agreementCount).isEqualTo(1));
     }
 
     @Test

@@ -203,8 +203,28 @@ class LockingClauseTest extends ProtocolFixture {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0)      | false
-            SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 7)      | true
-            TABLE claims; SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | true
+            SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 7)      | false
+            TABLE claims; SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
+            SELECT id FROM t WHERE v = 7 FOR UPDATE                     | INSERT INTO t VALUES (-1, 7)      | false
+            SELECT id FROM t WHERE v = 7 FOR UPDATE; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 7) | true
+            SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 7) | true
+            SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 8) | false
+            SELECT id FROM t ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED; DELETE FROM t WHERE id = 0; INSERT INTO claims VALUES (0) | INSERT INTO t VALUES (-1, 0) | false
+            SELECT id FROM t FOR UPDATE SKIP LOCKED; UPDATE t SET v = 1 WHERE id = 0 | INSERT INTO t VALUES (-1, 0) | false
+            SELECT id FROM t ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED; INSERT INTO t VALUES (3, 0) | INSERT INTO t VALUES (-1, 0) | true
+            SELECT id FROM t ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED; INSERT INTO t VALUES (3, 0) | INSERT INTO claims VALUES (0) | false
+            SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO t VALUES (3, 0) | INSERT INTO t VALUES (-1, 0) | false
+            SELECT FROM t WHERE v = 7 FOR UPDATE SKIP LOCKED; SELECT FROM t LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 7) | false
+            DELETE FROM t WHERE id = 0; SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
+            SELECT v FROM t ORDER BY id LIMIT 1 FOR KEY SHARE SKIP LOCKED | INSERT INTO t VALUES (-1, 0)    | false
+            SELECT id FROM t WHERE id NOT IN (TABLE claims) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
+            SELECT * FROM t WHERE id = (SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) | INSERT INTO t VALUES (-1, 0) | false
+            SELECT w.v FROM t JOIN wide w ON w.id = t.v + 1 ORDER BY t.id LIMIT 1 FOR UPDATE OF t SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
+            SELECT w.v FROM t JOIN wide w ON w.id = t.v + 1 ORDER BY t.id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
+            SELECT (SELECT count(*) FROM claims) FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO claims VALUES (5) | true
+            SELECT id FROM t WHERE NOT EXISTS (SELECT FROM t u WHERE u.v = t.v AND u.id < t.id) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 3) | false
+            SELECT id FROM t WHERE NOT EXISTS (SELECT FROM t u WHERE u.v = t.v AND u.id < t.id) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | true
+            SELECT j.id FROM keyless k, LATERAL (SELECT id FROM t WHERE id <= k.id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) j | INSERT INTO t VALUES (-1, 0) | false
             SELECT id FROM t ORDER BY v LIMIT 1 FOR SHARE SKIP LOCKED   | UPDATE t SET v = -1 WHERE id = 2  | false
             SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | UPDATE t SET v = 1 WHERE id = 0   | true
             SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | DELETE FROM t WHERE id = 0        | true
@@ -217,6 +237,40 @@ class LockingClauseTest extends ProtocolFixture {
         assertThat(client.runQuery(BEGIN + claim)).endsWith("Z(T)");
         assertThat(observer.runQuery(write)).doesNotContain("E(");
         assertThat(client.runQuery("COMMIT")).isEqualTo(aborts ? ABORTED : COMMITTED);
+    }
+
+    @Test
+    void claimAfterAStatementSeesTheJobsThatHaveCommittedSince() {
+        client.runQuery(BEGIN + "TABLE claims");
+        observer.runQuery(formatInsert(-1));
+        assertThat(client.queryRow("SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"))
+                .isEqualTo("-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DELETE FROM t WHERE id = 3                                                  | C(COMMIT) Z(I)
+            INSERT INTO t VALUES (4, 7)                                                 | E(40001)
+            SAVEPOINT s; INSERT INTO t SELECT 4, 7 FROM t WHERE id = 3; RELEASE s       | E(40001)
+            WITH added AS (INSERT INTO t VALUES (4, 7)) DELETE FROM claims              | E(40001)
+            """)
+    void pollFindsAJobAfterAnEmptyClaim(String write, String expectedResponse) {
+        String claim = "SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED";
+        client.runQuery(BEGIN + claim);
+        observer.runQuery("INSERT INTO t VALUES (3, 7)");
+        assertThat(client.queryRow(claim)).isEqualTo("3");
+        assertThat(client.runQuery(write + "; COMMIT")).contains(expectedResponse);
+    }
+
+    @Test
+    void validationOfAClaimWithAJoinDoesNotScanTheQueue() {
+        String countScanned = "SELECT sum(rows_scanned) FROM pg_stat_statements";
+        long startCount = Long.parseLong(client.queryRow(countScanned));
+        client.runQuery(BEGIN
+                + "SELECT id FROM wide WHERE id NOT IN (TABLE claims) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+        observer.runQuery("INSERT INTO claims VALUES (-1)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
+        assertThat(Long.parseLong(client.queryRow(countScanned)) - startCount).isBetween(1L, 20_000L);
     }
 
     @ParameterizedTest

@@ -205,7 +205,7 @@ class PrivilegeTest extends ProtocolFixture {
 
         assertThat(client.runQuery("REVOKE SELECT ON t FROM driver")).isEqualTo("C(REVOKE) Z(I)");
 
-        assertThat(driver.runQuery(request)).endsWith(DENIED).doesNotContain("D(");
+        assertThat(driver.runQuery(request)).endsWith("E(TM001) Z(I)").doesNotContain("D(");
         assertThat(driver.queryRow(lookUp)).isEqualTo("committed");
     }
 

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which users may commit under a request id, and which receive its results. */
@@ -21,7 +22,7 @@ class RequestOwnerTest extends ProtocolFixture {
         try (WireClient session = connect(1)) {
             assertThat(session.runQuery("""
                     CREATE TABLE IF NOT EXISTS exports (id serial PRIMARY KEY, owner text);
-                    CREATE ROLE guest LOGIN; CREATE USER analyst READ ONLY; CREATE ROLE counter LOGIN;
+                    CREATE ROLE guest LOGIN; CREATE USER analyst READ ONLY; CREATE ROLE counter LOGIN; CREATE ROLE surveyor LOGIN;
                     GRANT USAGE, UPDATE ON SEQUENCE exports_id_seq TO counter;
                     CREATE ROLE north; CREATE ROLE south; CREATE ROLE application LOGIN; GRANT north, south, guest TO application;
                     GRANT INSERT, SELECT ON exports TO north, south""")).doesNotContain(" E(");
@@ -52,6 +53,27 @@ class RequestOwnerTest extends ProtocolFixture {
             assertThat(client.runQuery(begin + INCREMENT + "; COMMIT")).endsWith("C(UPDATE 1) C(COMMIT) Z(I)");
             assertThat(session.runQuery(begin + "SELECT now(); COMMIT")).endsWith("C(SELECT 1) C(COMMIT) Z(I)");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE         | %s; COMMIT                                   | C(UPDATE 1) C(COMMIT) Z(I)
+            UPDATE         | SELECT v FROM t; %s; COMMIT                  | D(0) C(SELECT 1) C(UPDATE 1) C(COMMIT) Z(I)
+            UPDATE         | %s RETURNING v; COMMIT                       | C(SET) E(TM001) Z(I)
+            SELECT, UPDATE | SELECT v FROM t; %s; COMMIT                  | C(SET) E(TM001) Z(E)
+            UPDATE         | SAVEPOINT a; %s; ROLLBACK TO a; %1$s; COMMIT | C(ROLLBACK) C(UPDATE 1) C(COMMIT) Z(I)
+            """)
+    void resubmissionAfterRevokeReportsTheCommit(String privileges, String format, String expectedEnding) {
+        client.runQuery("GRANT SELECT, UPDATE ON t TO surveyor");
+        String request = begin + format.formatted(INCREMENT);
+        try (WireClient session = connectAs("surveyor")) {
+            assertThat(session.runQuery(request)).endsWith("C(COMMIT) Z(I)");
+            client.runQuery("REVOKE " + privileges + " ON t FROM surveyor");
+            assertThat(session.runQuery(request)).endsWith(expectedEnding);
+            assertThat(session.runQuery("ROLLBACK;" + begin + "UPDATE t SET v = 7; COMMIT"))
+                    .contains("E(42501)");
+        }
+        assertThat(readTable()).isEqualTo("0=1");
     }
 
     @ParameterizedTest

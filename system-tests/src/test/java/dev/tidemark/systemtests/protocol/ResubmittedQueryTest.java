@@ -87,6 +87,8 @@ class ResubmittedQueryTest extends ProtocolFixture {
                 "SELECT gen_random_uuid()",
                 "SELECT now()",
                 "SELECT v FROM t WHERE now() > '2020-01-01'",
+                "SELECT set_config('app.started_at', now()::text, true)",
+                "SELECT set_config('app.tenant', 'north', true), now()",
                 "SELECT generate_series(0, 20000) FROM t"
             })
     void queryThatCannotBeRepeatedSaysThatRequestHasCommitted(String query) {
@@ -162,7 +164,91 @@ class ResubmittedQueryTest extends ProtocolFixture {
         commitBlock(List.of(INCREMENT));
         assertThat(client.runQuery("BEGIN READ ONLY;" + setId + ";" + QUERY + "; COMMIT"))
                 .endsWith("D(1) C(SELECT 1) C(COMMIT) Z(I)");
+        assertThat(submitBlock(client, List.of(QUERY))).containsExactly("E(TM001) Z(E)");
+        createId();
+        commitBlock(List.of(QUERY, INCREMENT));
         assertThat(submitBlock(client, List.of(QUERY)).getLast()).isEqualTo("E(TM002) Z(I)");
+    }
+
+    /** Each part between bars is a round trip, and another session writes after the first. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET %s | %s | %s",
+                "SET %s | %s | %2$s | %3$s",
+                "SET %s | %s FOR UPDATE | %s",
+                "SET %s | %s; %2$s | %3$s",
+                "SET %s | %s | COMMENT ON TABLE t IS 'read'",
+                "SET %s | BEGIN READ ONLY; %s | COMMIT | %s",
+                ATOMIC_MODE + "; SET %s | %s | %2$s; %3$s",
+                ATOMIC_MODE + "; BEGIN; SET LOCAL %s | %s | COMMIT AND CHAIN | %2$s | %3$s | COMMIT",
+                ATOMIC_MODE + "; COMMIT; BEGIN; SET LOCAL %s | %s | ROLLBACK AND CHAIN | %2$s; %3$s; COMMIT"
+            })
+    void queryInItsOwnTransactionReturnsItsFirstResult(String format) {
+        List<String> parts = List.of(format.formatted("tidemark.request_id = '" + id + "'", QUERY, INCREMENT)
+                .split("\\|", -1));
+        List<String> first = new ArrayList<>();
+        for (String part : parts) {
+            first.add(client.runQuery(part));
+            if (first.size() == 2) {
+                observer.runQuery(INCREMENT);
+            }
+        }
+        String table = readTable();
+        assertThat(first).noneMatch(response -> response.matches("(.* )?E\\(.*"));
+        assertThat(parts.stream().map(observer::runQuery).toList()).isEqualTo(first);
+        assertThat(readTable()).isEqualTo(table);
+    }
+
+    @Test
+    void sessionWithACommittedIdNeverKeepsReadingThePast() {
+        commitBlock(List.of(QUERY, INCREMENT));
+        observer.runQuery("SET tidemark.request_id = '" + id + "'");
+        assertThat(observer.queryRow(QUERY)).isEqualTo("0");
+        assertThat(observer.runQuery(QUERY)).isEqualTo("E(TM004) Z(I)");
+        assertThat(observer.queryRow(QUERY)).isEqualTo("1");
+        for (String query : List.of("TABLE t", "BEGIN; TABLE t", "SELECT v FROM t, tidemark.outcome('other')")) {
+            observer.runQuery("SET tidemark.request_id = '" + id + "'");
+            assertThat(observer.runQuery(query)).contains("E(TM00").doesNotContain("D(");
+            observer.runQuery("ROLLBACK");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noWriteConfirmsTheResultOfABlockThatWasRolledBack(boolean isPipelined) {
+        client.runQuery(ATOMIC_MODE);
+        client.runQuery("BEGIN;" + setId + ";" + QUERY);
+        observer.runQuery(INCREMENT);
+        client.runQuery("ROLLBACK AND CHAIN;" + QUERY);
+        assertThat(client.runQuery(INCREMENT + "; COMMIT")).endsWith("C(COMMIT) Z(I)");
+        assertThat(
+                        isPipelined
+                                ? client.runPipeline("BEGIN", setId, QUERY, INCREMENT, "COMMIT")
+                                : submitBlock(client, List.of(QUERY, INCREMENT)).getLast())
+                .contains("E(TM001)");
+    }
+
+    @Test
+    void argumentOfExecuteCanMakeAQueryUnrepeatable() {
+        client.runQuery("PREPARE echo (timestamptz) AS SELECT $1");
+        List<String> block = List.of("EXECUTE echo('2020-01-01')", "EXECUTE echo(now())", INCREMENT);
+        List<String> first = commitBlock(block);
+        assertThat(submitBlock(client, block)).containsExactly(first.getFirst(), "E(TM001) Z(E)");
+    }
+
+    @Test
+    void catalogQueryIsRefusedOnlyIfItsResultHasChanged() {
+        String query = "SELECT count(*) FROM pg_tables WHERE tablename = 'later'";
+        List<String> block = List.of(query, INCREMENT);
+        List<String> first = commitBlock(block);
+        observer.runQuery("CREATE TABLE unrelated (id int)");
+        assertThat(submitBlock(client, block)).isEqualTo(first);
+        observer.runQuery("CREATE TABLE later (id int)");
+        assertThat(submitBlock(client, block)).containsExactly("E(TM001) Z(E)");
+        // A driver sends such queries of its own on a new connection.
+        assertThat(submitBlock(client, List.of(query + " AND true", INCREMENT)).getLast())
+                .isEqualTo("C(COMMIT) Z(I)");
     }
 
     @ParameterizedTest
@@ -220,6 +306,8 @@ class ResubmittedQueryTest extends ProtocolFixture {
             strings = {
                 "SELECT kilograms FROM %1$s | ALTER TABLE %1$s DROP COLUMN kilograms",
                 "SELECT * FROM %1$s | ALTER TABLE %1$s ADD COLUMN grams int",
+                "SELECT * FROM %1$s | ALTER TABLE %1$s DROP COLUMN kilograms",
+                "SELECT count(*) FROM pg_indexes | CREATE UNIQUE INDEX ON %1$s (kilograms)",
                 "SELECT count(*) FROM %1$s | DROP TABLE %1$s",
                 "ANALYZE %1$s | DROP TABLE %1$s",
                 "SELECT to_regclass('%1$s_copy') | CREATE TABLE %1$s_copy (id int)",
@@ -227,7 +315,8 @@ class ResubmittedQueryTest extends ProtocolFixture {
             })
     void migrationDoesNotSeeItsOwnCommit(String format) {
         String tableName = "parcels_" + id.replace("-", "");
-        client.runQuery("CREATE TABLE " + tableName + " (id int PRIMARY KEY, kilograms int)");
+        client.runQuery("CREATE TABLE " + tableName + " (id int PRIMARY KEY, kilograms int); INSERT INTO " + tableName
+                + " VALUES (1, 20)");
         List<String> block = List.of(format.formatted(tableName).split("\\|", -1));
         commitBlock(block);
         assertThat(submitBlock(observer, block)).containsExactly("E(TM001) Z(E)");
