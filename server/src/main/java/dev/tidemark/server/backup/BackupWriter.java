@@ -28,8 +28,8 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Writes a {@link BackupSource} to a file. It omits the result rows of outcomes, which can hold values of dropped columns and tables. */
 final class BackupWriter {
-    private static final int SYNC_INTERVAL_BYTES = 32 << 20;
-    private static final Duration SIZE_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final int SYNC_INTERVAL_BYTES = 2 << 20;
+    private static final Duration SIZE_POLL_INTERVAL = Duration.ofMillis(4);
 
     private BackupWriter() {}
 
@@ -62,7 +62,7 @@ final class BackupWriter {
         return Objects.requireNonNull(summary.get());
     }
 
-    /** Leaves little for the sync at the end of the file. */
+    /** Leaves little for the sync at the end of the file, and for that of a log on the same disk to queue behind. */
     private static void syncUntilWritten(FileChannel channel, AtomicBoolean isWritten) throws IOException {
         for (long syncedBytes = 0; !isWritten.get(); ) {
             if (channel.size() - syncedBytes < SYNC_INTERVAL_BYTES) {
