@@ -119,7 +119,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 options.threadCount(),
                 options.memoryBytes(),
                 options.statementMemory(),
-                pools.getBulkThrottle(),
+                pools.getScanThrottle(),
                 meters);
         checkpointServer = new CheckpointServer(directory.resolve("leases"), this, transport);
     }

@@ -29,7 +29,7 @@ public final class BackgroundPools implements AutoCloseable {
     private static final long MAX_SMALL_MERGE_BYTES = 8 << 20;
 
     /** A commit may wait for a smaller sort, which must therefore not queue behind those of other stages. */
-    private static final long MAX_SMALL_SORT_BYTES = 512 << 10;
+    static final long MAX_SMALL_SORT_BYTES = 512 << 10;
 
     /** A statement that deletes a smaller range is probably an expiry, which must keep up with the inserts. */
     private static final long MAX_PRIORITY_RANGE_ROW_COUNT = 250_000;
@@ -63,7 +63,8 @@ public final class BackgroundPools implements AutoCloseable {
     private final ExecutorService checks;
 
     final BackgroundThrottle throttle;
-    private final BulkThrottle bulkThrottle;
+    final BulkThrottle buildThrottle;
+    private final BulkThrottle scanThrottle;
     final MemoryPool statementMemory;
     private final DiskSpace diskSpace;
     private final long memoryBytes;
@@ -98,7 +99,8 @@ public final class BackgroundPools implements AutoCloseable {
         this.deletions = createBulkPool("worker-deletion-", Math.max(1, threadCount / 3));
         this.checks = createBulkPool("worker-check-", Math.max(1, threadCount / 2));
         this.throttle = new BackgroundThrottle(processorCount);
-        this.bulkThrottle = new BulkThrottle(processorCount, System.nanoTime());
+        this.buildThrottle = new BulkThrottle(processorCount, System.nanoTime());
+        this.scanThrottle = new BulkThrottle(processorCount, System.nanoTime());
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
         this.chunkMemory = new Semaphore(chunkMemoryBytes);
@@ -113,9 +115,9 @@ public final class BackgroundPools implements AutoCloseable {
         return diskSpace;
     }
 
-    /** Returns the limit that long scans share with builds. */
-    public BulkThrottle getBulkThrottle() {
-        return bulkThrottle;
+    /** Returns the limit of long scans, and of the large sorts that those of writes cause. */
+    public BulkThrottle getScanThrottle() {
+        return scanThrottle;
     }
 
     /** Returns the threads that apply a large entry to several replicas at once. */
@@ -171,7 +173,9 @@ public final class BackgroundPools implements AutoCloseable {
     public void setForegroundLoad(boolean isPresent, int backlogLevel) {
         hasForegroundLoad = isPresent;
         throttle.updateLimit(isPresent, backlogLevel);
-        bulkThrottle.updateLimit(isPresent, OPERATING_SYSTEM::getCpuLoad, System.nanoTime());
+        double utilization = isPresent ? OPERATING_SYSTEM.getCpuLoad() : 0;
+        scanThrottle.updateLimit(isPresent, utilization, System.nanoTime());
+        buildThrottle.updateLimit(isPresent, utilization, System.nanoTime());
         // The apply thread would block once the queued sorts have reserved all of their memory.
         largeSorts.setLimited(isPresent && chunkMemory.availablePermits() > chunkMemoryBytes / 2);
     }

@@ -46,9 +46,9 @@ record ReplicaTasks(
         executeThrottled(pools.throttle, pool, task);
     }
 
-    /** Like {@link #executeWithOwnedRuns}, for the {@code build} of an index or aggregate, which shares its limit with long scans. */
+    /** Like {@link #executeWithOwnedRuns}, for the {@code build} of an index or aggregate, which has a limit of its own. */
     void executeBuild(Runnable build) {
-        executeThrottled(pools.getBulkThrottle(), pools.getBuildPool(), build);
+        executeThrottled(pools.buildThrottle, pools.getBuildPool(), build);
     }
 
     /** Calls {@code action} within the limit of the {@link BackgroundThrottle}, except while {@code isUrgent} or while disk space is low. */

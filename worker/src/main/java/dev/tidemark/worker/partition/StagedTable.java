@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,6 +247,7 @@ final class StagedTable {
                 tasks.pools().reserveChunkMemory(pendingBytes + referencedBytes / REFERENCE_MEMORY_DIVISOR);
         long batchBytes = pendingBytes + referencedBytes;
         tasks.pools().addQueuedChunkBytes(batchBytes);
+        boolean isCharged = referencedBytes > BackgroundPools.MAX_SMALL_SORT_BYTES;
         List<ReferencedRows> references = takePendingReferences();
         List<Bytes> chunks = takePendingChunks();
         if (references.isEmpty()) {
@@ -253,8 +255,12 @@ final class StagedTable {
         } else {
             discardRetainedChunks();
         }
+        Supplier<DeltaBatch> sort =
+                () -> DeltaBatch.write(tasks.directory(), target, targets, addDerivedChunks(chunks, references));
+        // A paused sort would delay the commit, and with it the frontier. The scan that produces the references pauses
+        // instead.
         CompletableFuture<DeltaBatch> batch = tasks.submitTask(
-                pool, () -> DeltaBatch.write(tasks.directory(), target, targets, addDerivedChunks(chunks, references)));
+                pool, () -> isCharged ? tasks.pools().getScanThrottle().callCharged(sort::get) : sort.get());
         batch.whenComplete((_, _) -> {
             releaseMemory.run();
             tasks.pools().addQueuedChunkBytes(-batchBytes);

@@ -3,10 +3,9 @@ package dev.tidemark.worker.store;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.DoubleSupplier;
 
 /**
- * Limits the long scans and the builds of a worker. While small statements are running, these get the processors that are idle below a target
+ * Limits the long scans, or the builds, of a worker. While small statements are running, these get the processors that are idle below a target
  * utilization of the machine, and at least a guaranteed share, which grows for as long as they use all of it. CPU time is charged, so
  * tasks that wait for a processor or for the disk are not slowed further. See journal/worker-priorities.md.
  */
@@ -26,7 +25,6 @@ public final class BulkThrottle extends Throttle {
     /** Several workers on one machine all react to the same utilization, and would overshoot together. */
     private static final int SMOOTHING_FACTOR = 4;
 
-    /** Tasks take turns, so this is close to the duration of a scan's page. */
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final long MAX_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -51,9 +49,9 @@ public final class BulkThrottle extends Throttle {
     /**
      * Sets the limit. Without {@code hasForegroundLoad} there is none. One thread calls it about ten times per second.
      *
-     * @param utilization returns the busy fraction of the machine's processors since its last call
+     * @param utilization the busy fraction of the machine's processors since the last call
      */
-    public void updateLimit(boolean hasForegroundLoad, DoubleSupplier utilization, long nowNanos) {
+    public void updateLimit(boolean hasForegroundLoad, double utilization, long nowNanos) {
         double usedProcessorCount = (double) costNanos.sumThenReset() / Math.max(1, nowNanos - lastUpdateNanos);
         lastUpdateNanos = nowNanos;
         demandLevel = Math.clamp(
@@ -64,7 +62,7 @@ public final class BulkThrottle extends Throttle {
             setProcessorLimit(Double.POSITIVE_INFINITY);
             return;
         }
-        double spareCount = usedProcessorCount + (TARGET_UTILIZATION - utilization.getAsDouble()) * processorCount;
+        double spareCount = usedProcessorCount + (TARGET_UTILIZATION - utilization) * processorCount;
         spareProcessorCount += (spareCount - spareProcessorCount) / SMOOTHING_FACTOR;
         double guaranteedCount =
                 Math.max(MIN_PROCESSOR_LIMIT, INITIAL_SHARE * processorCount) * Math.pow(2, demandLevel);

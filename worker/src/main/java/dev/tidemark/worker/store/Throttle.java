@@ -18,6 +18,9 @@ public abstract class Throttle {
     /** A pause notices within this time that its task has become urgent. */
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** Work that never pauses can exceed the limit for good, so it postpones the other tasks by at most this much. */
+    private static final long MAX_DEBT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final ScopedValue<Task> CURRENT_TASK = ScopedValue.newInstance();
 
     private final long sliceNanos;
@@ -50,8 +53,7 @@ public abstract class Throttle {
             return;
         }
         long durationNanos = (long) (Math.min(costNanos, maxChargedNanos) / processorLimit);
-        long endNanos =
-                nextSliceNanos.updateAndGet(next -> (next - startNanos > 0 ? next : startNanos) + durationNanos);
+        long endNanos = postponeSlices(startNanos, durationNanos);
         pausedCount.incrementAndGet();
         long remainingNanos = endNanos - System.nanoTime();
         while (remainingNanos > 0 && mayPause(isUrgent)) {
@@ -61,6 +63,18 @@ public abstract class Throttle {
         // Otherwise tasks that are often urgent would postpone the others without bound.
         nextSliceNanos.addAndGet(-Math.clamp(remainingNanos, 0, durationNanos));
         pausedCount.decrementAndGet();
+    }
+
+    /** Calls {@code action} on this thread without a pause. The other tasks pause for its cost instead. */
+    public final <T, X extends Throwable> T callCharged(ScopedValue.CallableOp<T, X> action) throws X {
+        long startNanos = System.nanoTime();
+        long startCostNanos = costClock.getAsLong();
+        T result = action.call();
+        long costNanos = costClock.getAsLong() - startCostNanos;
+        recordCost(costNanos);
+        long maxDurationNanos = MAX_DEBT_NANOS - Math.max(0, nextSliceNanos.get() - System.nanoTime());
+        postponeSlices(startNanos, Math.max(0, Math.min((long) (costNanos / processorLimit), maxDurationNanos)));
+        return result;
     }
 
     /** Blocks if the calling thread is in {@link #callThrottled} and has used up its slice. It must then hold no lock. */
@@ -84,6 +98,11 @@ public abstract class Throttle {
 
     final boolean hasPausedTasks() {
         return pausedCount.get() > 0;
+    }
+
+    /** Returns the new time at which the limit covers all slices. */
+    private long postponeSlices(long startNanos, long durationNanos) {
+        return nextSliceNanos.updateAndGet(next -> (next - startNanos > 0 ? next : startNanos) + durationNanos);
     }
 
     private boolean mayPause(BooleanSupplier isUrgent) {

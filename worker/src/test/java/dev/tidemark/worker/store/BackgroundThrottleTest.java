@@ -16,6 +16,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -68,6 +70,21 @@ class BackgroundThrottleTest {
     void readerOfRunPausesUntilReleased(Release release) {
         flushMemtable();
         assertPausesUntil(release, () -> assertThat(countRows()).isEqualTo(ROW_COUNT));
+    }
+
+    /** Without the bound, the pause would last for a day. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void chargedWorkPausesOtherTasksForABoundedTime() {
+        long startNanos = System.nanoTime();
+        throttle.callCharged(() -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+            return true;
+        });
+
+        throttle.pauseAfterSlice(System.nanoTime(), 0, () -> false);
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
     }
 
     private void assertPausesUntil(Release release, Runnable task) {

@@ -17,8 +17,8 @@ class BulkThrottleTest {
 
     @Test
     void thereIsNoLimitWithoutForegroundLoad() {
-        throttle.updateLimit(true, () -> 1, INTERVAL_NANOS);
-        throttle.updateLimit(false, () -> 1, 2 * INTERVAL_NANOS);
+        throttle.updateLimit(true, 1, INTERVAL_NANOS);
+        throttle.updateLimit(false, 1, 2 * INTERVAL_NANOS);
 
         assertThat(throttle.getProcessorLimit()).isInfinite();
     }
@@ -57,6 +57,6 @@ class BulkThrottleTest {
 
     private void updateLimit(double utilization) {
         nowNanos += INTERVAL_NANOS;
-        throttle.updateLimit(true, () -> utilization, nowNanos);
+        throttle.updateLimit(true, utilization, nowNanos);
     }
 }
