@@ -1,0 +1,95 @@
+# One order of priority on a worker, and the choice of replicas
+
+## Problem
+
+At the brief's load, operators' work put the expiry up to 150 s behind, and on one machine an UPDATE of 5 million rows raised the corrections' p99 to 85 ms.
+Only merges and flushes had a limit. Scans shared one queue in the order of arrival, and those of writes, the expiry among them, one thread.
+
+[Temporary probes](worker-priorities-probes.patch) timed every slow call, log sync, apply and turn of a loop, and sampled the stacks of stalled threads. Unless noted, the figures are
+from `freight` at test scale on nine nodes and 32 vCPUs, and every run verified. Beside an operator's action, ingest was 100,000 events/s, and a p99 is the mean of each second's.
+
+| Stall | Cause |
+|---|---|
+| Scans and builds | They took 8 to 10 cores. With three quarters of the vCPUs busy, turns of event loops and applies took up to 100 ms, although the bulk threads have a nice value of 5 |
+| The expiry beside an UPDATE | Its counts queued behind the UPDATE's pages, for up to 173 ms |
+| The expiry beside a build, on 15 machines | The sums of its aggregates had the two threads of large sorts for six replicas. It also waited for the slowest worker |
+| An UPDATE | Deriving and sorting its references took up to 7 cores, four times its scan. No single stall showed. With a steal of 4 cores, the median passed the hold writers' interval of 10 ms, and they fell seconds behind |
+| Commits stall for 40 to 400 ms while reads do not | The log's thread waited for the disk in `fdatasync`. Stalls this long came only while a backup, the copy of a checkpoint or large merges wrote to the same disk. The untraced stalls of 115 ms also spared the reads, and came with merges |
+
+**Wrong guess.** A lag of 150 s in 200 s is exactly one timeout of 1 s for each expiry, so we suspected waits for the destroyed worker. With a stopped process, the expiry stalled once for 2 s, and then skipped it.
+That lag did not recur on quieter machines, even before these changes: a rebuild then cost the expiry 1 s, and the build of a view 31 s.
+
+## Design
+
+| Order | Work | Threads | Limit under foreground load |
+|---|---|---|---|
+| 1 | Applying the log, and reads of up to 1,024 keys | Normal priority | None |
+| 2 | A statement's first 40 ms, catch-ups, longer key lists, small sorts and the sums of an expiry | Nice 2 | None |
+| 3 | Long scans with the sorts that they cause; builds | Nice 5 | `BulkThrottle`, one for scans and one for builds |
+| 4 | Merges, flushes and checks | Nice 5 | [`BackgroundThrottle`](background-throttle.md) |
+
+Each class has threads or a share of its own, so none starves. Within classes 2 and 3, statements take turns page by page (`PageScheduler`).
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What identifies a statement | The timestamp of its requests, and for a scan also what it reads. That needs no new message. First pages are never throttled | An id, which would work only from the next cluster version on. The timestamp alone, at which all queries of 50 ms would be one long statement while nothing is written |
+| The limit | What is idle below 60% of the machine. At least a sixteenth of the worker's processors and half of one, which grows fourfold in 90 s of use | A fixed share, which slows scans on an idle machine as soon as it serves 200 reads/s |
+| What is charged | CPU time. Cold scans keep their parallel reads, and a machine that others saturate adds no pauses | Elapsed time, as for merges |
+| Where a scan pauses | After a page. A page that has waited for 1 s runs anyway | Inside it, where it holds memory and runs |
+| The sorts of a large write | They never pause, and its scan pauses for them | Pausing them, which moves their work to the commit, and so to the apply thread |
+| The expiry's preparation | A majority of each partition's replicas, and as long again for the others | All workers |
+| Hedges of pages | After three times the scan's recent latency, and at least 400 ms | Always 400 ms, which would triple the pages of scans that queue |
+
+The layers of a keyspace that is being built count a quarter towards the backlog, because no read passes through them.
+
+## Results
+
+One run of each build, on different hosts with a steal of 0.4 to 2.4 cores. The durations are the cost.
+
+| Correction p99, ms; duration, s | 2dce53f4 | With the scheduler and the limit |
+|---|---|---|
+| Undisturbed | 24.5 | 16.6 |
+| One scan of 30 million rows | 26; 3 | 16; 6 |
+| Four at once | 51; 8 | 17; 23 |
+| A new count view, until its first read | 98; 7 | 38; 9 |
+| A new index | 65; 9 | 24; 25 |
+| The expiry's slowest DELETE in all of these, s | 0.55 | 0.27 |
+
+Charging the sorts was switched every 4 s during three UPDATEs, without steal. Cells are the medians of each second's p50 / p99 in ms.
+
+| | Corrections | Hold writers | Cores that sort and scan |
+|---|---|---|---|
+| Not charged | 6.6 / 21, 6.8 / 21, 5.9 / 18 | 5.8 / 22, 5.9 / 22, 5.0 / 15 | 5.2, 7.7, 9.6 |
+| **Charged** | 4.7 / 17, 4.4 / 11, 3.8 / 10 | 4.1 / 11, 3.9 / 10, 3.4 / 9 | 3.0, 2.5, 2.8 |
+
+The fair queue, the majority and the hedge delay were not measured by themselves.
+
+### Backups and copies
+
+| Change | Result |
+|---|---|
+| **A backup syncs every 2 MiB instead of 32** | Alternating, without steal: a p99 of 16 and 15 ms against 19 and 23, and 6 undisturbed. In a program that only writes and syncs, a log spent 2% of its time in slow syncs instead of 4 to 8% |
+| A backup syncs every 1 MiB | 168 ms, in one run, on a host where merges alone had just stalled the disk for as long |
+| `sync_file_range` instead of `fdatasync` | No difference in that program. With every method, some sync took 18 to 54 ms |
+| [A copy syncs every part](worker-priorities-copy-sync.patch) | The longest sync fell from 197 to 51 ms, but six times as many took over 15 ms, with a steal of 4.4 cores. Not adopted: a rebuild already stayed within twice the p99, at 26 against 15 ms |
+
+## Replicas
+
+`LagDetector` compared only frontiers. It now adds the latency of the calls that need no later frontier. A lagging worker is avoided only while its delay exceeds that of its peers.
+A worker with a long queue keeps the share of its reads by which the best delay, plus 8 ms, is shorter than its own. In `ReplicaQueueSimulationTest`, which has no hedges:
+
+| p99, ms | Frontiers only | With queues |
+|---|---|---|
+| One worker lags by 100 ms, at a utilization of 0.5 | 2 | 2 |
+| It lags by 20 ms, at 0.8 | 1,980, and growing | 23 |
+| It is current, and three times as slow, at 0.6 | 7,762, and growing | 19 |
+
+The detector still runs only with ten or more workers on other hosts, and does not judge a gateway's own worker. Hedges cover those cases.
+
+## What stands in the way
+
+- **A sweep on one machine misses both goals,** at 24 to 29 ms for corrections and 50 to 58 for hold writers, as before. It has about 3,000 requests of each kind, so 30 decide the p99.
+  About 70 hold updates get a mismatch from its commit, because the sequencer does not test their rows against the range. That is the next thing to try. Each takes 15 to 73 ms: a first call, the workers' apply, a read and a second call, all on cold code while the compilers use 2 to 3 cores.
+  Spreading its count over 1.9 s changed nothing. Even without any large statement, the load with its hold writers has a p99 of [9 to 10 ms](background-throttle.md#causes).
+- **A disk that the log shares.** Its syncs queue behind any bulk writer, and no method of write-back removed that. On 15 machines, where the log had its own disks, a backup left the p99 at 50 ms, against 51.
+- **Merges after a large UPDATE** still take up to 6 cores for some seconds, because a backlog lifts their limit.
