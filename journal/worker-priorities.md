@@ -32,7 +32,7 @@ Each class has threads or a share of its own, so none starves. Within classes 2 
 
 | Question | Choice | Rejected |
 |---|---|---|
-| What identifies a statement | The timestamp of its requests, and for a scan also what it reads. That needs no new message. First pages are never throttled | An id, which would work only from the next cluster version on. The timestamp alone, at which all queries of 50 ms would be one long statement while nothing is written |
+| What identifies a statement | The timestamp of its requests, and for a scan also its table and range. That needs no new message. First pages are never throttled | An id, which would work only from the next cluster version on. The timestamp alone, at which all queries of 50 ms would be one long statement while nothing is written |
 | The limit | What is idle below 60% of the machine. At least a sixteenth of the worker's processors and half of one, which grows fourfold in 90 s of use | A fixed share, which slows scans on an idle machine as soon as it serves 200 reads/s |
 | What is charged | CPU time. Cold scans keep their parallel reads, and a machine that others saturate adds no pauses | Elapsed time, as for merges |
 | Where a scan pauses | After a page. A page that has waited for 1 s runs anyway | Inside it, where it holds memory and runs |

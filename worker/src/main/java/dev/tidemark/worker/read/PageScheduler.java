@@ -15,12 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Runs the pages that are too long for an event loop or a look-up. A request does not name its statement, so its timestamp stands for that.
+ * Runs the pages that are too long for an event loop or a look-up. A request does not name its statement, so the caller derives a key from it.
  * The statements of each class take turns. Any thread may use it. See journal/worker-priorities.md.
  *
  * <ul>
  *   <li>A statement is <em>short</em> until it has used {@link #MAX_SHORT_STATEMENT_NANOS} on this worker. Its pages run on the priority threads.
- *   <li>After that, the pages without which it would fall behind other writes get every second turn on those threads.
+ *   <li>After that, its {@link Kind#PRIORITY} pages get every second turn on those threads.
  *   <li>Its other pages run on the bulk threads, within the limit of a throttle.
  * </ul>
  */
@@ -41,23 +41,23 @@ final class PageScheduler implements AutoCloseable {
     private final ExecutorService priorityThreads;
     private final ExecutorService bulkThreads;
     private final FairQueue<Task> shortTasks = new FairQueue<>();
-    private final FairQueue<Task> catchUpTasks = new FairQueue<>();
+    private final FairQueue<Task> longTasks = new FairQueue<>();
     private final FairQueue<Task> bulkTasks = new FairQueue<>();
 
     /** The CPU time of the statements, from the least to the most recently served. */
-    private final SequencedMap<Long, Long> cpuNanosByTimestamp = new LinkedHashMap<>();
+    private final SequencedMap<Long, Long> cpuNanosByKey = new LinkedHashMap<>();
 
-    private boolean isCatchUpNext;
+    private boolean isLongTaskNext;
 
     /** What a page is for. */
     enum Kind {
-        /** It reads changes, or looks up keys. No throttle delays it. */
-        CATCH_UP,
+        /** It is the first of its partition, reads changes or looks up keys. No throttle delays it. */
+        PRIORITY,
         WRITE_SCAN,
         SCAN
     }
 
-    private record Task(Kind kind, long timestamp, long queuedNanos, Runnable action) {}
+    private record Task(Kind kind, long statementKey, long queuedNanos, Runnable action) {}
 
     /** {@code cpuClock} returns the CPU time of the calling thread in nanoseconds. */
     PageScheduler(int threadCount, Throttle throttle, LongSupplier cpuClock) {
@@ -78,8 +78,8 @@ final class PageScheduler implements AutoCloseable {
                 factory);
     }
 
-    Executor getExecutor(Kind kind, long timestamp) {
-        return action -> addTask(new Task(kind, timestamp, System.nanoTime(), action));
+    Executor getExecutor(Kind kind, long statementKey) {
+        return action -> addTask(new Task(kind, statementKey, System.nanoTime(), action));
     }
 
     @Override
@@ -90,20 +90,20 @@ final class PageScheduler implements AutoCloseable {
 
     /** A pool only counts the tasks. It is called first, so that a task that it rejects is in no queue. */
     private synchronized void addTask(Task task) {
-        boolean isShort = cpuNanosByTimestamp.getOrDefault(task.timestamp(), 0L) < MAX_SHORT_STATEMENT_NANOS;
-        if (task.kind() != Kind.CATCH_UP && !isShort) {
+        boolean isShort = cpuNanosByKey.getOrDefault(task.statementKey(), 0L) < MAX_SHORT_STATEMENT_NANOS;
+        if (task.kind() != Kind.PRIORITY && !isShort) {
             bulkThreads.execute(this::runBulkTask);
-            bulkTasks.add(task.timestamp(), task);
+            bulkTasks.add(task.statementKey(), task);
         } else {
             priorityThreads.execute(() -> runTask(takePriorityTask()));
-            (isShort ? shortTasks : catchUpTasks).add(task.timestamp(), task);
+            (isShort ? shortTasks : longTasks).add(task.statementKey(), task);
         }
     }
 
     private synchronized Task takePriorityTask() {
-        boolean takesCatchUp = shortTasks.peek() == null || (isCatchUpNext && catchUpTasks.peek() != null);
-        isCatchUpNext = !takesCatchUp;
-        return Objects.requireNonNull((takesCatchUp ? catchUpTasks : shortTasks).poll());
+        boolean takesLongTask = shortTasks.peek() == null || (isLongTaskNext && longTasks.peek() != null);
+        isLongTaskNext = !takesLongTask;
+        return Objects.requireNonNull((takesLongTask ? longTasks : shortTasks).poll());
     }
 
     private synchronized Task takeBulkTask() {
@@ -129,14 +129,14 @@ final class PageScheduler implements AutoCloseable {
         long startCpuNanos = cpuClock.getAsLong();
         task.action().run();
         long cpuNanos = cpuClock.getAsLong() - startCpuNanos;
-        recordCpuTime(task.timestamp(), cpuNanos);
+        recordCpuTime(task.statementKey(), cpuNanos);
         return cpuNanos;
     }
 
-    private synchronized void recordCpuTime(long timestamp, long cpuNanos) {
-        cpuNanosByTimestamp.putLast(timestamp, cpuNanosByTimestamp.getOrDefault(timestamp, 0L) + cpuNanos);
-        if (cpuNanosByTimestamp.size() > MAX_STATEMENT_COUNT) {
-            cpuNanosByTimestamp.pollFirstEntry();
+    private synchronized void recordCpuTime(long statementKey, long cpuNanos) {
+        cpuNanosByKey.putLast(statementKey, cpuNanosByKey.getOrDefault(statementKey, 0L) + cpuNanos);
+        if (cpuNanosByKey.size() > MAX_STATEMENT_COUNT) {
+            cpuNanosByKey.pollFirstEntry();
         }
     }
 }

@@ -304,7 +304,7 @@ public final class ReadService implements AutoCloseable {
             checkServing(request.cursor().partition());
             // The consumer paces the pages of changes, but nothing paces a count.
             Executor pool =
-                    scheduler.getExecutor(request.maxPageBytes() == 0 ? Kind.SCAN : Kind.CATCH_UP, request.timestamp());
+                    scheduler.getExecutor(request.maxPageBytes() == 0 ? Kind.SCAN : Kind.PRIORITY, request.timestamp());
             runWhenApplied(
                     request.timestamp(), response, () -> enqueueRequest(pool, Cancellation::new, response, read));
         });
@@ -330,7 +330,7 @@ public final class ReadService implements AutoCloseable {
                 request.chunkTimestamp(),
                 response,
                 () -> enqueueRequest(
-                        scheduler.getExecutor(Kind.CATCH_UP, request.chunkTimestamp()),
+                        scheduler.getExecutor(Kind.PRIORITY, request.chunkTimestamp()),
                         Cancellation::new,
                         response,
                         preparation));
@@ -375,8 +375,7 @@ public final class ReadService implements AutoCloseable {
             enqueueScan(request, execution, response);
             return;
         }
-        boolean isFirstPage =
-                Iterables.all(request.partitions(), cursor -> cursor.token().getLength() == 0);
+        boolean isFirstPage = isFirstPage(request);
         int keyCount = KeyCondition.countKeys(request.spec().condition());
         boolean startsInline = isFirstPage && keyCount <= MAX_INLINE_KEY_COUNT && !pageFaults.isDiskAccessLikely();
         boolean mayContinue;
@@ -426,28 +425,34 @@ public final class ReadService implements AutoCloseable {
             WorkerProtocol.ReadRequest request,
             ReadExecution execution,
             CompletableFuture<WorkerProtocol.ReadResponse> response) {
-        enqueueRequest(
-                scheduler.getExecutor(classifyPage(request), request.timestamp()), startReadTimeout(), response, () -> {
-                    try {
-                        responseBudget.awaitCapacity();
-                    } catch (InterruptedException _) {
-                        Thread.currentThread().interrupt();
-                        throw ReadRefusal.createUnavailable("the worker is stopping");
-                    }
-                    execution.runTimeSlice(PAGE_SLICE_NANOS);
-                    completeRead(execution.buildResponse(), response);
-                });
+        enqueueRequest(selectPageExecutor(request), startReadTimeout(), response, () -> {
+            try {
+                responseBudget.awaitCapacity();
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw ReadRefusal.createUnavailable("the worker is stopping");
+            }
+            execution.runTimeSlice(PAGE_SLICE_NANOS);
+            completeRead(execution.buildResponse(), response);
+        });
     }
 
-    /** A catch-up reads changes, and looks up the rows that join them. */
-    private static Kind classifyPage(WorkerProtocol.ReadRequest request) {
-        if (request.write() != null) {
-            return Kind.WRITE_SCAN;
+    /** A catch-up reads changes, and looks up the rows that join them. Without writes, many queries have the same timestamp. */
+    private Executor selectPageExecutor(WorkerProtocol.ReadRequest request) {
+        KeyCondition condition = request.spec().condition();
+        boolean isWrite = request.write() != null;
+        if (request.afterTimestamp() != null || (!isWrite && KeyCondition.countKeys(condition) > 0)) {
+            return scheduler.getExecutor(Kind.PRIORITY, request.timestamp());
         }
-        return request.afterTimestamp() != null
-                        || KeyCondition.countKeys(request.spec().condition()) > 0
-                ? Kind.CATCH_UP
-                : Kind.SCAN;
+        long scanHash =
+                Objects.hash(request.spec().tableId(), condition instanceof KeyCondition.Range ? condition : null);
+        return scheduler.getExecutor(
+                isFirstPage(request) ? Kind.PRIORITY : isWrite ? Kind.WRITE_SCAN : Kind.SCAN,
+                request.timestamp() ^ (scanHash << Integer.SIZE));
+    }
+
+    private static boolean isFirstPage(WorkerProtocol.ReadRequest request) {
+        return Iterables.all(request.partitions(), cursor -> cursor.token().getLength() == 0);
     }
 
     /** Returns the cancellation of a page, which takes effect once its caller has stopped waiting. */

@@ -19,14 +19,14 @@ import org.junit.jupiter.api.Timeout;
 /** Each pool has one thread, and a page costs the CPU time that the test assigns to it. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PageSchedulerTest {
-    private static final long BLOCKER_TIMESTAMP = 100;
+    private static final long BLOCKER_KEY = 100;
     private static final int NEGLIGIBLE_LEVEL = -24;
 
     private final BackgroundThrottle throttle = new BackgroundThrottle(8);
     private final ThreadLocal<Long> cpuNanos = ThreadLocal.withInitial(() -> 0L);
     private final PageScheduler scheduler = new PageScheduler(1, throttle, cpuNanos::get);
     private final CompletableFuture<Boolean> release = new CompletableFuture<>();
-    private final List<Long> servedTimestamps = new CopyOnWriteArrayList<>();
+    private final List<Long> servedKeys = new CopyOnWriteArrayList<>();
 
     @AfterEach
     void closeScheduler() {
@@ -36,7 +36,7 @@ class PageSchedulerTest {
 
     @Test
     void longScansTakeTurnsWhateverTheirNumberOfPages() {
-        makeStatementsLong(1, 2, BLOCKER_TIMESTAMP);
+        makeStatementsLong(1, 2, BLOCKER_KEY);
         blockThread(Kind.SCAN);
         addPages(Kind.SCAN, 1, 4);
         addPages(Kind.WRITE_SCAN, 2, 2);
@@ -47,31 +47,31 @@ class PageSchedulerTest {
     @Test
     void shortStatementsAndLongCatchUpsAlternate() {
         makeStatementsLong(1, 2, 3);
-        blockThread(Kind.CATCH_UP);
-        List.of(1L, 2L, 3L).forEach(timestamp -> addPages(Kind.CATCH_UP, timestamp, 1));
-        List.of(11L, 12L, 13L, 14L).forEach(timestamp -> addPages(Kind.WRITE_SCAN, timestamp, 1));
+        blockThread(Kind.PRIORITY);
+        List.of(1L, 2L, 3L).forEach(key -> addPages(Kind.PRIORITY, key, 1));
+        List.of(11L, 12L, 13L, 14L).forEach(key -> addPages(Kind.WRITE_SCAN, key, 1));
 
         assertThat(runPages(7)).containsExactly(1L, 11L, 2L, 12L, 3L, 13L, 14L);
     }
 
     @Test
     void longScanDelaysNeitherShortStatementsNorCatchUps() {
-        makeStatementsLong(1, BLOCKER_TIMESTAMP);
+        makeStatementsLong(1, BLOCKER_KEY);
         blockThread(Kind.SCAN);
         addPages(Kind.SCAN, 1, 1);
 
         runPage(Kind.WRITE_SCAN, 2, 0);
-        runPage(Kind.CATCH_UP, 1, 0);
+        runPage(Kind.PRIORITY, 1, 0);
 
-        assertThat(servedTimestamps).isEmpty();
+        assertThat(servedKeys).isEmpty();
     }
 
     @Test
     void throttlePausesOnlyLongScansAndStarvesNone() {
         throttle.updateLimit(true, NEGLIGIBLE_LEVEL);
         makeStatementsLong(1);
-        runPage(Kind.CATCH_UP, 1, PageScheduler.MAX_SHORT_STATEMENT_NANOS);
-        runPage(Kind.CATCH_UP, 1, PageScheduler.MAX_SHORT_STATEMENT_NANOS);
+        runPage(Kind.PRIORITY, 1, PageScheduler.MAX_SHORT_STATEMENT_NANOS);
+        runPage(Kind.PRIORITY, 1, PageScheduler.MAX_SHORT_STATEMENT_NANOS);
 
         Thread bulkThread = runPage(Kind.SCAN, 1, PageScheduler.MAX_SHORT_STATEMENT_NANOS);
 
@@ -81,7 +81,7 @@ class PageSchedulerTest {
 
     @Test
     void rejectedPageNeverRuns() {
-        blockThread(Kind.CATCH_UP);
+        blockThread(Kind.PRIORITY);
         addPages(Kind.SCAN, 1, 4096);
 
         assertThatThrownBy(() -> addPages(Kind.SCAN, 2, 1)).isInstanceOf(RejectedExecutionException.class);
@@ -89,41 +89,41 @@ class PageSchedulerTest {
         assertThat(runPages(4096)).containsOnly(1L);
     }
 
-    private void makeStatementsLong(long... timestamps) {
-        for (long timestamp : timestamps) {
-            runPage(Kind.CATCH_UP, timestamp, PageScheduler.MAX_SHORT_STATEMENT_NANOS);
+    private void makeStatementsLong(long... keys) {
+        for (long key : keys) {
+            runPage(Kind.PRIORITY, key, PageScheduler.MAX_SHORT_STATEMENT_NANOS);
         }
         // The thread records the cost of a page before it starts the next.
-        runPage(Kind.CATCH_UP, 0, 0);
+        runPage(Kind.PRIORITY, 0, 0);
     }
 
-    private Thread runPage(Kind kind, long timestamp, long costNanos) {
+    private Thread runPage(Kind kind, long key, long costNanos) {
         return CompletableFuture.supplyAsync(
                         () -> {
                             cpuNanos.set(cpuNanos.get() + costNanos);
                             return Thread.currentThread();
                         },
-                        scheduler.getExecutor(kind, timestamp))
+                        scheduler.getExecutor(kind, key))
                 .join();
     }
 
     private void blockThread(Kind kind) {
         CompletableFuture<Boolean> start = new CompletableFuture<>();
-        scheduler.getExecutor(kind, BLOCKER_TIMESTAMP).execute(() -> {
+        scheduler.getExecutor(kind, BLOCKER_KEY).execute(() -> {
             start.complete(true);
             release.join();
         });
         start.join();
     }
 
-    private void addPages(Kind kind, long timestamp, int pageCount) {
+    private void addPages(Kind kind, long key, int pageCount) {
         IntStream.range(0, pageCount)
-                .forEach(_ -> scheduler.getExecutor(kind, timestamp).execute(() -> servedTimestamps.add(timestamp)));
+                .forEach(_ -> scheduler.getExecutor(kind, key).execute(() -> servedKeys.add(key)));
     }
 
     private List<Long> runPages(int pageCount) {
         release.complete(true);
-        await().until(() -> servedTimestamps.size() == pageCount);
-        return servedTimestamps;
+        await().until(() -> servedKeys.size() == pageCount);
+        return servedKeys;
     }
 }

@@ -138,6 +138,25 @@ class ReadServiceTest {
     }
 
     @Test
+    void longScanDemotesNeitherItsFirstPagesNorOtherScansAtItsTimestamp() {
+        log.addChanges(ITEMS_ID, TestSchema.createInsertions(ROW_COUNT, ROW_COUNT + 20_000));
+        waiters.setFrontier(log.appendEntry());
+        log.applyTo(replica.getReplica());
+        var range = new KeyCondition.Range(List.of(TestSchema.ID), KEY, KeyCodec.encode(Long.MAX_VALUE));
+        List<WorkerProtocol.PartitionCursor> first = List.of(new WorkerProtocol.PartitionCursor(0, Bytes.EMPTY));
+        List<WorkerProtocol.PartitionCursor> second = readPage(range, first).unfinished();
+        assertThat(second).isNotEmpty();
+        do {
+            readPage(range, second);
+        } while (!lastReader.getName().startsWith("worker-scan-"));
+
+        readPage(range, first);
+        assertThat(lastReader.getName()).doesNotStartWith("worker-scan-");
+        readPage(KeyCondition.ALL, second);
+        assertThat(lastReader.getName()).startsWith("worker-page-");
+    }
+
+    @Test
     void onlyTheScanThatSortsTheMemtableMovesToPool() {
         var condition = new KeyCondition.Range(List.of(TestSchema.ID), KEY, KeyCodec.getPrefixEnd(KEY));
 
@@ -196,6 +215,12 @@ class ReadServiceTest {
                 timestamp,
                 maxLagMicros,
                 TestSchema.ITEM_COLUMNS.size());
+    }
+
+    private WorkerProtocol.Rows readPage(KeyCondition condition, List<WorkerProtocol.PartitionCursor> cursors) {
+        var request = new WorkerProtocol.ReadRequest(
+                ReadSpec.of(ITEMS_ID, condition), cursors, null, log.getLastTimestamp(), false, 0);
+        return (WorkerProtocol.Rows) reads.read(request).join();
     }
 
     private boolean isReadInline(KeyCondition condition) {
