@@ -12,6 +12,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.gateway.admission.LargeWriteQueue;
+import dev.tidemark.gateway.admission.WorkerLagLimit;
 import dev.tidemark.gateway.cluster.AdvisoryLockClient;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.HistoryHold;
@@ -81,15 +82,17 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
             LeaderClient leader,
             MeterRegistry registry,
             BooleanSupplier isNodeAccepted) {
+        ClusterClient client = ClusterClient.create(Platform.SYSTEM, LeaderCaller.of(leader));
         this(
                 TransactionServices.create(
                         nodeId,
                         limits,
                         resources,
-                        ClusterClient.create(Platform.SYSTEM, LeaderCaller.of(leader)),
+                        client,
                         transport,
                         ReadCaches.create(resources.memory(), Platform.SYSTEM),
-                        LargeWriteQueue.createDefault(resources.memory())),
+                        LargeWriteQueue.createDefault(resources.memory()),
+                        WorkerLagLimit.createDefault(client, transport)),
                 isNodeAccepted);
         cluster.snapshots().startPolling();
         registry.gauge("tidemark.coordinator.history.holds", cluster.holds(), Set::size);

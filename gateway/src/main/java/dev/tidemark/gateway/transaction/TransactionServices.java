@@ -3,6 +3,7 @@ package dev.tidemark.gateway.transaction;
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.gateway.admission.LargeWriteQueue;
+import dev.tidemark.gateway.admission.WorkerLagLimit;
 import dev.tidemark.gateway.cluster.ClusterClient;
 import dev.tidemark.gateway.cluster.ClusterSnapshot;
 import dev.tidemark.gateway.cluster.Platform;
@@ -26,7 +27,8 @@ public record TransactionServices(
         SentPlans sentPlans,
         CheapPlans cheapPlans,
         LargePlans largePlans,
-        LargeWriteQueue largeWrites) {
+        LargeWriteQueue largeWrites,
+        WorkerLagLimit workerLag) {
     public static TransactionServices create(
             int nodeId,
             RequestLimits limits,
@@ -34,7 +36,8 @@ public record TransactionServices(
             ClusterClient cluster,
             Transport transport,
             ReadCaches caches,
-            LargeWriteQueue largeWrites) {
+            LargeWriteQueue largeWrites,
+            WorkerLagLimit workerLag) {
         Platform platform = cluster.platform();
         WorkerClient workers = WorkerClient.create(nodeId, cluster, transport, caches, limits.getMaxSentKeyCount());
         return new TransactionServices(
@@ -48,7 +51,8 @@ public record TransactionServices(
                 new SentPlans(),
                 new CheapPlans(),
                 new LargePlans(),
-                largeWrites);
+                largeWrites,
+                workerLag);
     }
 
     /** Returns the snapshot at which to evaluate a write of a session that last committed at {@code sessionTimestamp}. */

@@ -12,6 +12,7 @@ import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,14 +93,22 @@ final class WriteAdmission {
                         new LargeWriteQueue.Key(table.id(), LargeWriteQueue.Kind.fromInputBytes(inputBytes)),
                         state.getArrivalTimestamp());
         permit = requested;
-        if (requested.isGranted()) {
-            return false;
+        boolean isQueued = !requested.isGranted();
+        if (isQueued) {
+            runWait(runner, () -> requested.awaitGrant(state.getCancellation()));
         }
+        if (state.getServices().workerLag().findDelay() instanceof CompletableFuture<?> delay) {
+            runWait(runner, () -> state.getCluster().platform().awaitCompletion(delay, state.getCancellation()));
+            return true;
+        }
+        return isQueued;
+    }
+
+    private void runWait(Consumer<Runnable> runner, Runnable wait) {
         Progress.Phase phase = state.getPhase();
         state.setPhase(Progress.Phase.IDLE);
-        runner.accept(() -> requested.awaitGrant(state.getCancellation()));
+        runner.accept(wait);
         state.setPhase(phase);
-        return true;
     }
 
     /** Returns the first table that {@code plans} write. Returns null if one of them sleeps, and so leaves the cluster idle. */

@@ -76,7 +76,8 @@ final class RequestRecorder implements Transport, LeaderCaller {
             ClusterClient.create(Platform.SYSTEM, this),
             this,
             ReadCaches.create(resources.memory(), Platform.SYSTEM),
-            LargeWriteQueue.createDefault(resources.memory()));
+            LargeWriteQueue.createDefault(resources.memory()),
+            SimulatedGateway.createUnlimitedLag(Platform.SYSTEM));
     private final ClusterState initialState = createState();
     private final Sequencer sequencer = createSequencer(
             Sequencer.Resources.createSerial(MAX_TAIL_BYTES), SequencerMetrics.register(new SimpleMeterRegistry()));

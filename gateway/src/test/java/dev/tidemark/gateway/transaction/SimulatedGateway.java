@@ -2,13 +2,18 @@ package dev.tidemark.gateway.transaction;
 
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.RequestLimits;
+import dev.tidemark.commit.format.Topology;
 import dev.tidemark.dataflow.QueryExecutors;
 import dev.tidemark.dataflow.QueryResources;
 import dev.tidemark.gateway.admission.LargeWriteQueue;
+import dev.tidemark.gateway.admission.WorkerLagLimit;
 import dev.tidemark.gateway.cluster.ClusterClient;
+import dev.tidemark.gateway.cluster.ClusterSnapshot;
+import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.gateway.cluster.SequenceClient;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.gateway.read.ReadCaches;
+import dev.tidemark.sql.catalog.Catalog;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -56,10 +61,17 @@ final class SimulatedGateway {
         return new ClusterCoordinator(createServices());
     }
 
+    /** Returns a limit that knows no worker. */
+    static WorkerLagLimit createUnlimitedLag(Platform platform) {
+        return new WorkerLagLimit(
+                platform, () -> new ClusterSnapshot(0, Catalog.INITIAL, Topology.UNINITIALIZED, null), null);
+    }
+
     TransactionServices createServices() {
         ClusterClient own = ClusterClient.create(platform, cluster);
         ClusterClient client = new ClusterClient(
                 platform, cluster, own.snapshots(), own.sequencer(), sequences, own.holds(), own.shutdown());
-        return TransactionServices.create(0, limits, resources.get(), client, cluster, caches, largeWrites);
+        return TransactionServices.create(
+                0, limits, resources.get(), client, cluster, caches, largeWrites, createUnlimitedLag(platform));
     }
 }
