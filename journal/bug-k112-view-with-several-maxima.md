@@ -45,3 +45,14 @@ instead of 15 s. Those with 57 maxima still time out.
 The planner already removed an unused left join of a primary key. It now also removes one of the first row of each group, which is how a view reads each `min()` and `max()`. A statement
 thus reads, carries and conflicts on only the maxima that it uses. The system test used one of its seven, so it now uses all of them, and still shows what is open.
 `SeveralMaximaFoldTest.writeReadsOnlyTheMaximaOfAViewThatItUses` needs two attempts without this change.
+
+## A queue for such writes
+
+Measured again on three nodes with four busy cores, 150 writers and 200 sessions that insert twice. The statements that read a sum through `format` now took 3.2 s at most, with 53 reservations for 400 commits.
+Those with 21 maxima were nearly all folded, with 38 mismatches in 400 commits, and took up to 13 s on a cold JVM and 5 s afterwards. Their time goes to the 44 sequential reads of each evaluation, and not to waits for reservations.
+
+**Failed attempt.** [The queue of large writes](large-write-queue.md) also took plans with four or more reads of first rows, so that their snapshots would be young and the gateway's caches would answer more.
+With 21 maxima the longest statements took 15, 6.5 and 4.3 s in three rounds, which is no change. With 57 maxima of one group none of 200 committed in 15 s, against 16 and 9 without the queue, on a busier machine.
+With 20 writers, those made about 250 reads for each attempt, and 95 of 110 attempts were mismatches.
+
+A fix must read a small group once for all its maxima. Each write of a row changes all of them, so three rows for each maximum are soon used up.

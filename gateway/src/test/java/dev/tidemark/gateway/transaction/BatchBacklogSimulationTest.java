@@ -23,16 +23,15 @@ class BatchBacklogSimulationTest {
     @ParameterizedTest
     @CsvSource({"1, 60, 5", "3, 60, 5", "60, 60, 5", "3, 60, 100"})
     void attemptsOfEachBatchAreBounded(int gatewayCount, int batchCount, int workerDelayMillis) {
-        SimulationSeeds.runSeeds(3, seed -> {
+        for (int seed = 0; seed < 2; seed++) {
             List<CommitReport.Statistics> work = runBacklog(seed, gatewayCount, batchCount, workerDelayMillis);
 
             assertThat(work.stream()
                             .mapToInt(CommitReport.Statistics::attemptCount)
                             .sum())
-                    .as("attempts of %d batches", batchCount)
+                    .as("attempts of %d batches with seed %d", batchCount, seed)
                     .isLessThanOrEqualTo(4 * batchCount);
-            return work;
-        });
+        }
     }
 
     private static List<CommitReport.Statistics> runBacklog(

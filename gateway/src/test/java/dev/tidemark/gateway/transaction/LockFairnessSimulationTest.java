@@ -116,14 +116,13 @@ class LockFairnessSimulationTest {
     }
 
     private static void runSeeds(Consumer<Simulation> script) {
-        SimulationSeeds.runSeeds(5, seed -> {
+        for (int seed = 0; seed < 5; seed++) {
             Simulation simulation = new Simulation(seed);
             simulation.runPhase(1, () -> {
                 script.accept(simulation);
                 simulation.isRunning = false;
             });
-            return seed;
-        });
+        }
     }
 
     private static void acquireLock(AdvisoryLockClient.Lease lease, AdvisoryLock lock, long timeoutMicros) {
