@@ -1,11 +1,13 @@
-# K579: DROP INDEX gives 40001 to a write outside BEGIN
+# K579: DROP INDEX gave 40001 to a write outside BEGIN
 
-**Open.** No fix has been tried.
+**Found by** the independent tester of bulk writes, a model, and the independent tester who followed up earlier suspicions, a model. The checker that replays histories on PostgreSQL hit it too.
 
-**Found by** the independent tester of bulk writes, a model, and the independent tester who followed up earlier suspicions, a model.
+**Symptom.** An UPDATE or INSERT ... SELECT failed if the index that it scanned was dropped. The equal query continued in the table.
 
-**Symptom.** An UPDATE or INSERT ... SELECT fails if the index that it scans is dropped. The equal query continues in the table.
+**Cause.** A worker reports the missing index as 40001. `PipelineCommit` started a write again only after a dropped table.
 
-**Suspected cause,** from reading the code. `ReadExecution` reports the missing index as 40001, after which `PipelineCommit` does not start the write again.
+**Fix.** It does the same for that error, with the latest catalog. A transaction whose client has received results still gets the 40001.
 
-**Expected failure.** `KnownTransactionIssuesTest.updateOutlastsTheIndexThatItScans`.
+**Cost.** The write repeats its work.
+
+**Test.** `DroppedIndexTest`.

@@ -9,6 +9,8 @@ import dev.tidemark.commit.protocol.ChangePage.LargeChanges;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.Update;
 import dev.tidemark.core.codec.Since;
 import dev.tidemark.core.codec.Tag;
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerProtocol {
     /** The timeout of a call of {@link #READ}, after which the worker stops evaluating it. */
     public static final long READ_TIMEOUT_MILLIS = 10_000;
+
+    /** The error of a read whose index or view is gone. Another plan can replace it. */
+    public static final SqlError SOURCE_DROPPED = SqlError.of(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: the index or view that this read started on was dropped or rebuilt");
 
     public static final Endpoint<ReadRequest, ReadResponse> READ =
             Endpoint.of("worker.read", Lane.INTERACTIVE, ReadRequest.class, ReadResponse.class);

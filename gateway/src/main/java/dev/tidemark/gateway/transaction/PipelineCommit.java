@@ -7,6 +7,7 @@ import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.TooLargeException;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.commit.protocol.CommitRequest.Boundary;
+import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -134,7 +135,7 @@ final class PipelineCommit {
                 if (e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN && committedCount == 0) {
                     throw e;
                 }
-                if (e.getState() == SqlState.UNDEFINED_TABLE) {
+                if (e.getState() == SqlState.UNDEFINED_TABLE || e.getError().equals(WorkerProtocol.SOURCE_DROPPED)) {
                     if (!mayRestart(isRepeatable)) {
                         return CommitReport.createFailed(
                                 PlanChangedException.convertReadFailure(e).getError(), List.of());

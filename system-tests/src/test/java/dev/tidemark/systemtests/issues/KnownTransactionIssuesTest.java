@@ -5,39 +5,16 @@ import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.gateway.WireClient;
 import dev.tidemark.server.support.Polling;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in which a transaction gets a false error or waits without a bound. */
 class KnownTransactionIssuesTest extends KnownIssueFixture {
     KnownTransactionIssuesTest() {
         super("partitions=2", "history-retention-seconds=5");
-    }
-
-    @Test
-    void updateOutlastsTheIndexThatItScans() throws Exception {
-        executeAll(
-                client,
-                "CREATE TABLE pallets (id int PRIMARY KEY, aisle int, label text)",
-                "CREATE INDEX pallets_aisle ON pallets (aisle)",
-                "INSERT INTO pallets SELECT n, n % 10, md5(n::text) FROM generate_series(1, 100000) n");
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            Future<String> update = threads.submit(() ->
-                    executeForSqlState(client, "UPDATE pallets SET label = md5(repeat(label, 3000)) WHERE aisle = 3"));
-            await().atMost(Duration.ofMinutes(2))
-                    .until(() -> update.isDone() || countStatements("UPDATE pallets", "rows_scanned > 0") > 0);
-            executeAll(otherClient, "DROP INDEX pallets_aisle");
-            String sqlState = update.get();
-
-            allowFailure("K579", () -> assertThat(sqlState).isEqualTo(SUCCESS));
-        }
     }
 
     /** The block may end only with 40001. After a statement's own error, it must accept ROLLBACK TO. */

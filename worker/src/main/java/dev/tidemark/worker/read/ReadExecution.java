@@ -4,7 +4,6 @@ import dev.tidemark.commit.change.ChunkEncoder;
 import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import dev.tidemark.core.WorkBudget;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.ReadSpec;
@@ -250,8 +249,6 @@ final class ReadExecution {
     }
 
     private static SqlException createMissingSourceError() {
-        return new SqlException(
-                SqlState.SERIALIZATION_FAILURE,
-                "could not serialize access: the index or view that this read started on was dropped or rebuilt");
+        return WorkerProtocol.SOURCE_DROPPED.toException();
     }
 }
