@@ -13,10 +13,24 @@
 **Fixes.**
 
 1. A page has one `TopValues` for each group and extreme: the exact signed counts of its four most extreme values, and a bound for the rest. Such summaries add in any order, so the same
-   reduction serves the scan, the changes and the transaction's own writes. If all known values of a group are retracted, `SummarizedExtremesNode` scans again with 64 values, and then with all.
+   reduction serves the scan, the changes and the transaction's own writes. If all known values of a group are retracted, `FallbackNode` scans again with 64 values, and then with all.
    A scan of up to 8,192 values is read as before, so that the sequencer can fold it. Queries inside a transaction use the summaries too. They need cluster version 0.6.
-2. A group keeps its window and two more rows in memory. Later rows go to the operator's store, which is read only if the window reaches into it.
+2. A group keeps its window and two more rows in memory. Later rows go to the operator's store, which is read only if the window reaches into it. That alone ended the 53200, but took 4 to 5 times as long as the query
+   for ascending times. So for a scan, and a window of up to 100 rows, the workers also summarize whole rows.
 3. Its plan has the rewrites of an INSERT, without row counts.
+
+4 million rows on three nodes that shared four overloaded cores; seconds for the query and then CREATE TABLE AS, which alternated. The first pair of the cold cluster is left out.
+
+| Statement | Before | After |
+|---|---|---|
+| `count` and `max` in 1,000 groups | 1.4, 19.5; 1.3, 18.4 | 0.71, 1.33; 0.63, 1.23 |
+| `max` in 50,000 groups | 5.5, 18.9; 4.9, 17.9 | 4.2, 8.2; 4.1, 7.7 |
+| `max` in 500,000 groups | 5.3, 17.1; 5.9, 12.5 | 4.8, 10.8; 4.9, 10.4 |
+| DISTINCT ON in 1,000 groups | With the store alone: 2.9, 13.2; 2.7, 13.0 | 3.0, 2.4; 2.8, 2.3 |
+| `row_number() <= 3` in 7 groups | The same: 2.4, 9.7; 1.9, 10.1 | 2.3, 0.71; 1.9, 0.79 |
+| DISTINCT ON in 100,000 groups | Not run | 11.0, 24.9; 10.5, 18.7 |
+
+In other runs the first ratio was 1.5 to 2.4. Beside the query's work, a write pays for larger pages, the abandoned first read and its commits.
 
 | Option for extremes | Verdict |
 |---|---|
@@ -28,8 +42,8 @@
 **Wrong guess.** The first measurement showed no gain at all. Plans are compiled with a restricted catalog, which had no cluster version.
 
 **What remains.** If deletions keep removing the extreme of every group, as an expiry does to `min(created_at)`, the write ends up with all values, after two wasted scans.
-So does an extreme over a join. Top rows without an index still pass through the gateway, as those of a query do.
+Extremes and top rows over a join, or by computed columns for the latter, also pass through the gateway.
 
-**Cost.** The output of such an aggregate is also kept in a store, for the correction after a scan.
+**Cost.** The output of such an operator is also kept in a store, for the correction after a scan.
 
 **Tests.** `LargeGroupTest`, `DataflowPropertyTest` and `LargeGroupWriteTest`. The planted bug is `summary-ignores-bound.patch`.

@@ -78,3 +78,26 @@ The machine's load varied between these runs: point writes were twice as many in
 take 0.1 to 1.4 s on such cores, and a reservation that times out uses up 10 s of its tables' share. Only a longer reservation would help, and it would double the bound on every commit's wait.
 
 **Test.** `AggregateCatchUpTest`. `LiveTransactionPropertyTest` compares the results, with limits that remove every such read.
+
+## Fourth attempt: a lease of the aggregate's read
+
+[The patch](k58-lease-of-reads.patch) lets a lease hold a read instead of keys, so that it also defers the insertions that would change the maximum. The sweep takes it after one catch-up with a fan-out.
+`UPDATE events SET created_at = (SELECT max(created_at) FROM events)` ran beside eight sessions that insert every 10 ms, on three nodes that shared four overloaded cores:
+
+| Rows | Without the patch | With it | The longest insert: without; with |
+|---|---|---|---|
+| 30,000 | 4.6 s | 3.0 s | 0.3 s; 0.7 s |
+| 300,000 | 40001 after 33 s | 8.7, 8.7, 7.0 s | 0.5 s; 3.3, 3.4, 2.8 s |
+| 1,000,000 | Not run | 29 s | 10.2 s |
+
+**It was not kept.** The read is narrow, but every new row has the greatest time, so the lease stops all insertions for 10 µs for each swept row. That is a table lock, of about 50 s for 5 million rows.
+
+Each insertion changes every row of the sweep, and a reader may see it before the sweep commits, so the sweep cannot be ordered before it. Some work for each row must therefore follow the last insertion. It can only be moved:
+
+| Who does it | Who waits | Verdict |
+|---|---|---|
+| The gateway, under a lease | The table's writers | Measured above |
+| Replicas, when they apply a commit that carries the value | All reads of those workers | Not built; it is worse |
+| Each later read and merge, from a placeholder in the staged rows | Nobody | Not built. It is the only fix without a lock. It needs a new kind of layer, which history, checkpoints, backups and the change feed must all resolve. It cannot work if the column has an index, a constraint or a view |
+
+Until then, read the value first and pass it as a parameter.

@@ -28,6 +28,8 @@ import java.util.Random;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Writes that keep only a part of each group in memory: extremes, top rows and collections. Column 1 is the group. */
 class LargeGroupTest {
@@ -79,11 +81,16 @@ class LargeGroupTest {
         return DataflowPlan.compileWrite(plan, catalog).start(database, DataflowPlan.Mode.LIVE);
     }
 
-    @Test
-    void maximaCatchUpWithoutTransferringRowsOrScanningAgain() {
+    static List<Plan> listSummarizedPlans() {
+        return List.of(MAXIMA, createTopRows(1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSummarizedPlans")
+    void writeCatchesUpWithoutTransferringRowsOrScanningAgain(Plan plan) {
         database.setLimits(createLimits(1 << 30, 100, 16, 1 << 20));
         upsertRows(0, ROW_COUNT, GROUP_COUNT, 0);
-        try (Dataflow write = startWrite(MAXIMA, TestPlans.CATALOG)) {
+        try (Dataflow write = startWrite(plan, TestPlans.CATALOG)) {
             Map<Row, Long> rows = addUpdates(new HashMap<>(), write.hydrate(database.getTimestamp()));
             long loadedCount = database.getReturnedRowCount();
             int readCount = database.getReads().size();
@@ -95,30 +102,31 @@ class LargeGroupTest {
             assertThat(loadedCount).isLessThan(ROW_COUNT / 3);
             assertThat(database.getReturnedRowCount() - loadedCount).isLessThan(ROW_COUNT / 20);
             assertThat(database.getReads()).hasSize(readCount);
-            assertThat(rows).isEqualTo(new NaiveEvaluator(database, null).countRows(MAXIMA));
+            assertThat(rows).isEqualTo(new NaiveEvaluator(database, null).countRows(plan));
         }
     }
 
-    @Test
-    void repeatedDeletionsOfTheMaximaCauseBoundedScans() {
+    @ParameterizedTest
+    @MethodSource("listSummarizedPlans")
+    void repeatedDeletionsOfTheMaximaCauseBoundedScans(Plan plan) {
         database.setLimits(createLimits(1 << 30, 100, 16, 1 << 20));
         upsertRows(0, ROW_COUNT, GROUP_COUNT, 0);
-        try (Dataflow write = startWrite(MAXIMA, TestPlans.CATALOG)) {
+        try (Dataflow write = startWrite(plan, TestPlans.CATALOG)) {
             Map<Row, Long> rows = addUpdates(new HashMap<>(), write.hydrate(database.getTimestamp()));
             for (int count : List.of(19_990, 19_900, 19_850, 15_000, 14_000, 3, 0)) {
                 deleteRows(id -> id >= count);
                 addUpdates(rows, write.advance(database.getTimestamp()));
-                assertThat(rows).isEqualTo(new NaiveEvaluator(database, null).countRows(MAXIMA));
+                assertThat(rows).isEqualTo(new NaiveEvaluator(database, null).countRows(plan));
             }
         }
         assertThat(database.getReads()).hasSize(4);
     }
 
-    @Test
-    void workersOfAnEarlierVersionGetNoSummary() {
+    @ParameterizedTest
+    @MethodSource("listSummarizedPlans")
+    void workersOfAnEarlierVersionGetNoSummary(Plan plan) {
         upsertRows(0, ROW_COUNT, GROUP_COUNT, 0);
-        try (Dataflow write =
-                startWrite(MAXIMA, TestPlans.CATALOG.withClusterVersion(ClusterVersion.V0_5.getNumber()))) {
+        try (Dataflow write = startWrite(plan, TestPlans.CATALOG.withClusterVersion(ClusterVersion.V0_5.getNumber()))) {
             assertThat(addUpdates(new HashMap<>(), write.hydrate(database.getTimestamp())))
                     .hasSize(GROUP_COUNT);
         }
@@ -170,8 +178,9 @@ class LargeGroupTest {
                 extremes,
                 createJoin(Plan.JoinKind.LEFT, createScan(TestPlans.UNINDEXED), 1, extremes, 0),
                 createTopRows(3),
+                createJoin(Plan.JoinKind.INNER, createScan(TestPlans.UNINDEXED), 1, createTopRows(1), 1),
                 createAggregate(createCollection(), createCall("max", createColumn(2))));
-        for (int seed = 0; seed < 200; seed++) {
+        for (int seed = 0; seed < 250; seed++) {
             checkRandomChanges(plans.get(seed % plans.size()), seed);
         }
     }

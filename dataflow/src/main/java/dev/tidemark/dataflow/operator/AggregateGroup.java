@@ -94,19 +94,10 @@ final class AggregateGroup {
         for (int index = 0; index < summaries.length; index++) {
             if (additiveRow.get(shape.layout().groupWidth() + index) instanceof Row summary) {
                 long copyCount = (Long) Objects.requireNonNull(additiveRow.get(additiveRow.getWidth() - 1));
-                addSummary(summaries[index], summary, diff * copyCount, memory);
+                SummarizedScans.addSummary(
+                        summaries[index], summary, diff * copyCount, shape.summaryCapacity(), memory);
             }
         }
-    }
-
-    /** A summary cannot spill, so it stops growing when the operator has filled its memory. */
-    private void addSummary(TopValues target, Row summary, long multiplier, Execution memory) {
-        long previousBytes = target.estimateHeapBytes();
-        target.addSummary(summary, multiplier, shape.summaryCapacity());
-        while (memory.shouldSpill() && target.getSize() > 1 && target.estimateHeapBytes() > previousBytes) {
-            target.truncateValues(target.getSize() - 1);
-        }
-        memory.reserveBytes(target.estimateHeapBytes() - previousBytes);
     }
 
     private void addToTotal(int index, @Nullable Object value, long diff) {
@@ -235,7 +226,7 @@ final class AggregateGroup {
         }
         TopValues summary = summaries[keyIndex - shape.layout().groupWidth()];
         if (!summary.isExtremeKnown()) {
-            throw new SummarizedExtremesNode.FallbackException("all known values of a group were retracted");
+            throw new FallbackNode.FallbackException("all known values of a group were retracted");
         }
         return summary.findExtreme();
     }

@@ -258,7 +258,7 @@ final class NodeCompiler {
     private Node compileTopK(PhysicalPlan.TopK topK) {
         Plan.TopK plan = topK.plan();
         boolean unordered = plan.groupColumns().isEmpty() && plan.order().isEmpty();
-        return new TopKNode(
+        TopKNode node = new TopKNode(
                 compile(topK.input()),
                 plan.types().size(),
                 plan.groupColumns(),
@@ -266,6 +266,14 @@ final class NodeCompiler {
                 RowWindow.compile(plan),
                 unordered,
                 topK.errorRankWidth());
+        // A scan by primary key has no errorRankWidth, and is small.
+        return topK.input() instanceof PhysicalPlan.Scan scan
+                        && !plan.groupColumns().isEmpty()
+                        && topK.errorRankWidth() > 0
+                        && catalog.hasReached(ClusterVersion.V0_6)
+                ? SummarizedScans.createTopRows(
+                        node, scan.read(), plan.types(), summaries -> measureNode(scan, summaries), isWrite)
+                : node;
     }
 
     private Node compileAggregate(PhysicalPlan.Aggregate aggregate) {
@@ -311,7 +319,7 @@ final class NodeCompiler {
                         new Accumulation(read.filter(), layout.keys(), layout.sums()),
                         layout.countExtremeOnlyKeys()));
         return layout.countExtremeOnlyKeys() > 0 && catalog.hasReached(ClusterVersion.V0_6)
-                ? SummarizedExtremesNode.create(
+                ? SummarizedScans.createAggregate(
                         access, read.filter(), layout, additiveRows, scan -> measureNode(read, scan), isWrite)
                 : reduceRows(additiveRows, aggregate.plan());
     }

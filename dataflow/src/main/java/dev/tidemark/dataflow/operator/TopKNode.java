@@ -61,6 +61,10 @@ record TopKNode(
                 : new TopKOperator(execution, bounds);
     }
 
+    TopKNode withInput(Node newInput) {
+        return new TopKNode(newInput, width, groupColumns, order, window, unordered, errorRankWidth);
+    }
+
     @Override
     public void collectInitialReads(StatementContext context, List<ReadSpec> reads) {
         input.collectInitialReads(context, reads);

@@ -33,7 +33,10 @@ final class AccumulatedGroup {
         capacity = summary == null ? 0 : summary.capacity();
         if (summary != null) {
             Arrays.setAll(
-                    summaries, index -> new TopValues(summary.areGreatest().get(index)));
+                    summaries,
+                    index -> summary.rowOrder().isEmpty()
+                            ? new TopValues(summary.areGreatest().get(index))
+                            : new TopValues(TopValues.createRowOrder(summary.rowOrder())));
         }
     }
 
@@ -60,6 +63,14 @@ final class AccumulatedGroup {
                                 : value;
             }
         }
+    }
+
+    long estimateSummaryBytes() {
+        long byteCount = 0;
+        for (TopValues summary : summaries) {
+            byteCount += summary.estimateHeapBytes();
+        }
+        return byteCount;
     }
 
     void addError(SqlError error, long diff) {

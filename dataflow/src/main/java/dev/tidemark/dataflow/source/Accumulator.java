@@ -42,6 +42,9 @@ public final class Accumulator {
     /** A larger candidate for an extreme counts as retained, whether or not its group keeps it. */
     private static final int MAX_UNCOUNTED_EXTREME_BYTES = 256;
 
+    /** The rows in summaries count as their heap size divided by this, so that a page has room for thousands of groups. */
+    private static final int SUMMARIZED_ROW_DIVISOR = 4;
+
     private final RowSizeLimit limit;
     private final @Nullable Evaluator filter;
 
@@ -173,6 +176,11 @@ public final class Accumulator {
         AccumulatedGroup group = getGroup();
         if (rowError != null) {
             group.addError(summarizeError(rowError), diff);
+        } else if (summary != null && !summary.rowOrder().isEmpty()) {
+            long previousBytes = group.estimateSummaryBytes();
+            group.add(sumValues, extremeValues, diff);
+            valueBytes +=
+                    group.estimateSummaryBytes() / SUMMARIZED_ROW_DIVISOR - previousBytes / SUMMARIZED_ROW_DIVISOR;
         } else {
             group.add(sumValues, extremeValues, diff);
             for (Object extreme : extremeValues) {
@@ -203,7 +211,7 @@ public final class Accumulator {
         return groups.size();
     }
 
-    /** Returns an upper bound of the heap size of the keys and extremes since the last {@link #drain}. */
+    /** Returns an estimate of the heap size of the keys and extremes since the last {@link #drain}. */
     public long getValueBytes() {
         return valueBytes;
     }

@@ -108,8 +108,9 @@ public record ReadSpec(
      *
      * @param capacity the most values of each
      * @param areGreatest for each extreme key, whether it keeps the greatest values instead of the least
+     * @param rowOrder if it is not empty, the only extreme key is a row, and the first ones in this order are kept instead
      */
-    public record Summary(int capacity, List<Boolean> areGreatest) {}
+    public record Summary(int capacity, List<Boolean> areGreatest, List<SortKey> rowOrder) {}
 
     /**
      * States that the rows of the table's local accumulation {@code accumulationId} that satisfy {@code condition} and

@@ -1,19 +1,27 @@
 package dev.tidemark.dataflow.source;
 
 import dev.tidemark.core.Row;
+import dev.tidemark.sql.plan.SortKey;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The greatest or least values of a multiset with signed counts. The count of every value that is more extreme than its <em>bound</em> is
+ * The greatest, least or first values of a multiset with signed counts. The count of every value that is more extreme than its <em>bound</em> is
  * exact, and nothing is known of the others. The sum of two summaries has the more extreme of their bounds, so pages of rows and of
  * changes can be added in any order. Not thread-safe.
  */
 public final class TopValues {
     private static final int ENTRY_BYTES = 24;
 
-    private final boolean isGreatest;
+    private static final Comparator<Object> LEAST_FIRST = RowOrder::compareRepresentations;
+    private static final Comparator<Object> GREATEST_FIRST =
+            (left, right) -> RowOrder.compareRepresentations(right, left);
+
+    /** The more extreme value is the lower one. */
+    private final Comparator<Object> order;
 
     /** From the most extreme one on. No count is 0. */
     private @Nullable Object[] values = new Object[2];
@@ -26,12 +34,27 @@ public final class TopValues {
     private @Nullable Object bound;
 
     public TopValues(boolean isGreatest) {
-        this.isGreatest = isGreatest;
+        this(isGreatest ? GREATEST_FIRST : LEAST_FIRST);
+    }
+
+    public TopValues(Comparator<Object> order) {
+        this.order = order;
+    }
+
+    /** Returns the total order of rows that starts with {@code keys}. */
+    public static Comparator<Object> createRowOrder(List<SortKey> keys) {
+        RowOrder rowOrder = new RowOrder(keys);
+        return (left, right) -> {
+            int comparison = rowOrder.compare((Row) left, (Row) right);
+            return comparison != 0
+                    ? comparison
+                    : Arrays.compareUnsigned(((Row) left).getEncoded(), ((Row) right).getEncoded());
+        };
     }
 
     /** Adds {@code diff} copies of {@code value}, and keeps at most {@code capacity} distinct values. */
     public void addValue(Object value, long diff, int capacity) {
-        if (bound != null && compareValues(value, bound) >= 0) {
+        if (bound != null && order.compare(value, bound) >= 0) {
             return;
         }
         int index = findIndex(value);
@@ -52,7 +75,7 @@ public final class TopValues {
 
     /** Adds {@code multiplier} times the {@code summary} that {@link #toRow} returned, and keeps at most {@code capacity} distinct values. */
     public void addSummary(Row summary, long multiplier, int capacity) {
-        if (summary.get(0) instanceof Object otherBound && (bound == null || compareValues(otherBound, bound) < 0)) {
+        if (summary.get(0) instanceof Object otherBound && (bound == null || order.compare(otherBound, bound) < 0)) {
             int index = findIndex(otherBound);
             discardEntries(index < 0 ? -index - 1 : index, otherBound);
         }
@@ -84,6 +107,11 @@ public final class TopValues {
         return values[0];
     }
 
+    /** Returns the value that {@code index} more extreme ones precede. */
+    public Object getValue(int index) {
+        return Objects.requireNonNull(values[index]);
+    }
+
     public long estimateHeapBytes() {
         return entryBytes + (bound == null ? 0 : Row.estimateValueBytes(bound));
     }
@@ -109,7 +137,7 @@ public final class TopValues {
         int upper = size - 1;
         // In a column that follows the order of insertion, each value is a new extreme.
         for (int middle = 0; lower <= upper; middle = (lower + upper) >>> 1) {
-            int comparison = compareValues(value, Objects.requireNonNull(values[middle]));
+            int comparison = order.compare(value, Objects.requireNonNull(values[middle]));
             if (comparison == 0) {
                 return middle;
             }
@@ -142,10 +170,5 @@ public final class TopValues {
 
     private static long estimateEntryBytes(@Nullable Object value) {
         return ENTRY_BYTES + Row.estimateValueBytes(value);
-    }
-
-    /** The more extreme value is the lower one. */
-    private int compareValues(Object left, Object right) {
-        return isGreatest ? RowOrder.compareRepresentations(right, left) : RowOrder.compareRepresentations(left, right);
     }
 }

@@ -87,7 +87,8 @@ class LargeGroupWriteTest {
     @ValueSource(
             strings = {
                 "SELECT sensor_id, min(level) + max(level) + count(*) FROM samples GROUP BY 1",
-                "SELECT DISTINCT ON (sensor_id) sensor_id, level FROM samples ORDER BY sensor_id, level DESC, id"
+                "SELECT DISTINCT ON (sensor_id) sensor_id, level FROM samples ORDER BY sensor_id, level DESC, id",
+                "SELECT sensor_id, level FROM (SELECT *, row_number() OVER (PARTITION BY sensor_id ORDER BY level DESC, id) AS rank FROM samples) s WHERE rank = 2"
             })
     void commitSeesTheRetractionOfExtremes(String query) throws Exception {
         executeAll(

@@ -8,40 +8,23 @@ import dev.tidemark.dataflow.sort.MergeReader;
 import dev.tidemark.dataflow.sort.SpillStore;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.ReadSpec;
-import dev.tidemark.dataflow.source.TopValues;
 import dev.tidemark.dataflow.source.UpdateCursor;
-import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Accumulation;
-import dev.tidemark.sql.plan.AggregateLayout;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates a scan with min or max, where rows can be retracted, without moving each value to the gateway.
- *
- * <p>It has a sequence of equivalent operators. The first reads all values, so that the sequencer can fold a small statement, and fails if
- * they are many. The next ones read {@link TopValues} of increasing capacity, and fail once all known values of a group are retracted. The
- * last reads all values, however many. After a failure it loads the next operator, and corrects the output so far by the difference.
+ * Runs a sequence of equivalent operators, of which all but the last may give up. It then loads the next one, and corrects the output so
+ * far by the difference. A query of committed rows runs only the last.
  *
  * @param alternatives the nodes of those operators
  * @param isWrite whether a dataflow that advances ends. One that does not would eventually reach the last operator.
  */
-record SummarizedExtremesNode(List<Node> alternatives, boolean isWrite) implements Node {
-    /** A commit request carries no more rows. */
-    private static final int MAX_UNSUMMARIZED_ROW_COUNT = 8192;
-
-    private static final int SLACK_DIVISOR = 4;
-    private static final int CAPACITY_GROWTH_FACTOR = 16;
-
-    /** The summaries of many pages together are exact for more values than one has. */
-    private static final int GROUP_CAPACITY_FACTOR = 2;
-
+record FallbackNode(List<Node> alternatives, boolean isWrite) implements Node {
     /** Makes an operator give way to the next one. */
     static final class FallbackException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -49,69 +32,6 @@ record SummarizedExtremesNode(List<Node> alternatives, boolean isWrite) implemen
         FallbackException(String message) {
             super(message, null, false, false);
         }
-    }
-
-    /**
-     * Returns the aggregate {@code layout}, whose value keys are only those of extremes, over the rows of {@code access} that pass {@code filter}.
-     *
-     * @param additiveRows the scan of all values
-     * @param measurer is applied to each further scan
-     */
-    static Node create(
-            TableAccess access,
-            @Nullable Expression filter,
-            AggregateLayout layout,
-            Node additiveRows,
-            UnaryOperator<Node> measurer,
-            boolean isWrite) {
-        AggregateLayout separated = layout.separateExtremes();
-        Accumulation accumulation =
-                new Accumulation(filter, separated.keys(), separated.sums(), separated.countExtremeOnlyKeys());
-        List<Boolean> directions = separated.outputs().stream()
-                .<Boolean>mapMulti((output, consumer) -> {
-                    if (output instanceof AggregateLayout.Extreme extreme
-                            && extreme.keyIndex() >= layout.groupWidth()) {
-                        consumer.accept(extreme.greatest());
-                    }
-                })
-                .toList();
-        List<Node> alternatives = new ArrayList<>();
-        alternatives.add(
-                new ReduceNode(limitRows(additiveRows), layout, layout.keys().size(), true));
-        for (int factor : List.of(1, CAPACITY_GROWTH_FACTOR)) {
-            alternatives.add(execution -> {
-                int capacity = factor * Math.max(1, execution.getLimits().topRowsSlack() / SLACK_DIVISOR);
-                Node summaries =
-                        ScanNode.createForSummaries(access, accumulation, new ReadSpec.Summary(capacity, directions));
-                return new ReduceNode(measurer.apply(summaries), separated, GROUP_CAPACITY_FACTOR * capacity)
-                        .start(execution);
-            });
-        }
-        alternatives.add(new ReduceNode(additiveRows, layout, layout.keys().size(), true));
-        return new SummarizedExtremesNode(List.copyOf(alternatives), isWrite);
-    }
-
-    private static Node limitRows(Node input) {
-        return execution -> {
-            long[] remainingCount = {
-                Math.min(MAX_UNSUMMARIZED_ROW_COUNT, execution.getLimits().maxJoinKeyCount())
-            };
-            return new LinearNode(input) {
-                @Override
-                UpdateCursor transformUpdates(UpdateCursor updates, Execution unused) {
-                    return Cursors.create(
-                            () -> {
-                                List<Update> batch = updates.next();
-                                remainingCount[0] -= batch == null ? 0 : batch.size();
-                                if (remainingCount[0] < 0) {
-                                    throw new FallbackException("the scan has too many distinct values");
-                                }
-                                return batch;
-                            },
-                            updates::close);
-                }
-            }.start(execution);
-        };
     }
 
     @Override
