@@ -223,6 +223,8 @@ INSERT INTO wide SELECT i, 0, repeat(md5(i::text), 30) FROM generate_series(1, 1
 
 ## Rules and constants at b39bb77a
 
+[Later changes](views-and-stalls-of-workers.md) affect the summaries of aggregates, small staged commits and the flushes.
+
 ### Compaction
 
 | Layers | Are merged when |

@@ -39,11 +39,11 @@ Past that size the summary was hardly ever there, each expiry added two layers t
 | It finds a group by two words of its key, and tests the range once for each group. Short keys are compared as words | 35 to 17 µs in `WorkerBenchmark`, for 4 groups in 12 partitions. It was 51 to 75 before all three |
 | It loads the chains of all memtables in loops whose cache misses overlap | **None measurable**: 36.8 against 36.0 µs, when comparisons still dominated. Not measured again |
 
-The wrong guess was that cache misses were the cost of a summed read. They were a fifth; the rest was comparing and copying keys.
+The wrong guess was that cache misses were the cost of a summed read. With those loops they were a fifth; the rest was comparing and copying keys.
 
 **The goal that these reads cost about a read by key is missed.** A view costs 1.4 µs for each partition with four groups, and an index 1 µs for each partition and then a read by key for each row.
 With six partitions that is two to three reads by key; the benchmark has 3.6 µs for one. The path of an index is unchanged: a third of it is verified words of Bloom filters, and copying those to the heap would save about 2% of the loops.
-Only one structure for all partitions of a worker would remove the factor, and [replicas move independently](worker-costs.md#considered-and-not-built). A cache of results fails because a group changes ten times as often as one replica reads it.
+Only one structure for all partitions of a worker would remove the factor, and [replicas move independently](worker-costs.md#considered-and-not-built). By calculation a cache of results fails, because a group changes ten times as often as one replica reads it.
 
 ## Ingest
 
