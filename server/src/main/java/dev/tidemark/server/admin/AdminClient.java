@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
     private static final long NODE_TIMEOUT_MILLIS = 1_000;
 
-    /** The first call also loads the networking and TLS code. */
+    /** The first call of an endpoint also loads its codecs, and possibly the networking and TLS code. */
     private static final long FIRST_CALL_TIMEOUT_MILLIS = 2_500;
 
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(15);
@@ -59,7 +59,7 @@ public final class AdminClient implements AutoCloseable {
     private final Supplier<NodeConfig> config;
     private final ScheduledExecutorService leaseRenewals = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
-    private volatile boolean hasCalledNodes;
+    private final Set<Endpoint<?, ?>> calledEndpoints = ConcurrentHashMap.newKeySet();
 
     /** {@code config} loads that of any node. It is called again to find the leader, because its seeds may change. */
     public AdminClient(Supplier<NodeConfig> config) {
@@ -76,8 +76,9 @@ public final class AdminClient implements AutoCloseable {
     <Q, R> Map<NodeAddress, R> queryNodes(List<NodeAddress> targets, Endpoint<Q, R> endpoint, Q request) {
         Map<NodeAddress, R> responses = new ConcurrentHashMap<>();
         // On a busy machine, loading the code can take the whole timeout of the first call.
-        int roundCount = hasCalledNodes ? 1 : 2;
-        long timeoutMillis = hasCalledNodes ? NODE_TIMEOUT_MILLIS : FIRST_CALL_TIMEOUT_MILLIS;
+        boolean isFirstCall = calledEndpoints.add(endpoint);
+        int roundCount = isFirstCall ? 2 : 1;
+        long timeoutMillis = isFirstCall ? FIRST_CALL_TIMEOUT_MILLIS : NODE_TIMEOUT_MILLIS;
         for (int round = 0; round < roundCount; round++) {
             targets.stream()
                     .filter(target -> !responses.containsKey(target))
@@ -88,7 +89,6 @@ public final class AdminClient implements AutoCloseable {
                     .toList()
                     .forEach(CompletableFuture::join);
         }
-        hasCalledNodes = true;
         return responses;
     }
 

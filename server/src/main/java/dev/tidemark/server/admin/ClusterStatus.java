@@ -38,11 +38,14 @@ record ClusterStatus(
     /** With up to this many hosts, a partition's three replicas are on all of them, whatever their zones. */
     private static final int MAX_HOST_COUNT_WITHOUT_ZONES = 3;
 
+    private static final String MISSING_REPORT_WARNING =
+            "no log leader has answered, so the cluster's version, archive and fault tolerance are unknown";
+
     /** {@code report} is null if no log leader has answered. */
     static ClusterStatus create(List<NodeSummary> nodes, @Nullable ClusterReport report) {
         ArchiveSummary archive = report == null ? null : ArchiveSummary.create(report);
         return report == null
-                ? new ClusterStatus(nodes, null, null, Map.of(), null, List.of())
+                ? new ClusterStatus(nodes, null, null, Map.of(), null, List.of(MISSING_REPORT_WARNING))
                 : new ClusterStatus(
                         nodes,
                         report.tolerance().getZoneFailureCount(),

@@ -22,7 +22,7 @@ class AdminClientTest {
     private static final Endpoint<Long, Long> ECHO = Endpoint.of("echo", Lane.INTERACTIVE, Long.class, Long.class);
 
     @Test
-    void firstQueryOutlastsOneTimeout(@TempDir Path directory) throws IOException {
+    void firstQueryOfEachEndpointOutlastsOneTimeout(@TempDir Path directory) throws IOException {
         NodeConfig config = NodeConfig.parse(TestSettings.create(directory));
         NodeAddress address = new NodeAddress("127.0.0.1", UnusedPorts.allocateRange(1));
         AtomicInteger callCount = new AtomicInteger();
@@ -34,6 +34,9 @@ class AdminClientTest {
                     value -> callCount.incrementAndGet() == 2
                             ? new CompletableFuture<>()
                             : CompletableFuture.completedFuture(value));
+            Endpoint<Long, Long> otherEndpoint = Endpoint.of("other", Lane.INTERACTIVE, Long.class, Long.class);
+            node.register(otherEndpoint, CompletableFuture::completedFuture);
+            client.queryNodes(List.of(address), otherEndpoint, 0L);
             // This loads the code, so that only the call that gets no response times out.
             client.callNode(address, ECHO, 0L);
 

@@ -73,4 +73,9 @@ class ClusterStatusTest {
                         warning -> assertThat(warning).startsWith("log replica 2 stores no entries"),
                         warning -> assertThat(warning).startsWith("worker 4 counts as down"));
     }
+
+    @Test
+    void statusWithoutAReportHasAWarning() {
+        assertThat(ClusterStatus.create(List.of(), null).formatText()).contains("warning: no log leader has answered");
+    }
 }

@@ -100,4 +100,20 @@ class KnownTransactionIssuesTest extends KnownIssueFixture {
 
         expectFailure("K577", () -> assertThat(sqlState).isEqualTo(SUCCESS));
     }
+
+    @Test
+    void consumerThatAddsAJobCommitsAfterAnotherHasArrived() throws Exception {
+        executeAll(
+                client,
+                "CREATE TABLE jobs (id int PRIMARY KEY)",
+                "INSERT INTO jobs VALUES (1)",
+                "BEGIN",
+                "SELECT id FROM jobs ORDER BY id LIMIT 5 FOR UPDATE SKIP LOCKED");
+        executeAll(otherClient, "INSERT INTO jobs VALUES (2)");
+
+        String sqlState =
+                executeForSqlState(client, "DELETE FROM jobs WHERE id = 1", "INSERT INTO jobs VALUES (3)", "COMMIT");
+
+        expectFailure("K536", () -> assertThat(sqlState).isEqualTo(SUCCESS));
+    }
 }
