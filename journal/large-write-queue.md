@@ -41,6 +41,15 @@ The figures are thousands of rows per second in successive 10 s, and the worst p
 
 The rows of the queue include the shorter loop of catch-ups, which was not measured by itself.
 
+A longer run of a later build, with disjoint keys and intervals of 15 s, changed the number of sessions twice. The cores were shared with tests throughout.
+
+| Sessions | 12 | 60 | 3 | 6 | 12 | 60 | 6 |
+|---|---|---|---|---|---|---|---|
+| Thousands of rows per second | 97 | 99, 93 | 88, 82 | 110 | 106 | 97, 98 | 88, 98 |
+| Median latency of a batch, s | 1.1 | 5.3, 5.7 | 0.4, 0.3 | 0.5 | 1.0 | 5.1, 5.7 | 0.9, 0.6 |
+
+Six sessions saturate these cores. Twice as many kept 0.88 and 0.96 of the best interval, and ten times as many 0.84 to 0.90. After each fall of the load, the last batch of the backlog had waited 7 s at most.
+
 ## Cost
 
 - With long round trips, the limit bounds the rate of batches on one gateway: at most 16 large ones and 128 small ones are in flight.

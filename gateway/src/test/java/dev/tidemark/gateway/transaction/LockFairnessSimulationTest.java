@@ -176,10 +176,12 @@ class LockFairnessSimulationTest {
             return client.getAdvisoryLocks().openLease(SessionIds.createId("session" + clientCount++, 1), () -> {});
         }
 
-        void acquireAndRelease(AdvisoryLockClient.Lease lease, AdvisoryLock lock, int delayMillis, long timeoutMicros) {
+        void acquireAndRelease(AdvisoryLockClient.Lease lease, AdvisoryLock lock, int delayMillis, long maxWaitMicros) {
             platform.runInBackground(() -> {
                 sleepMillis(delayMillis);
-                acquireLock(lease, lock, timeoutMicros);
+                long startNanos = platform.getNanos();
+                acquireLock(lease, lock, WAIT_MICROS);
+                assertThat(platform.getNanos() - startNanos).isLessThan(TimeUnit.MICROSECONDS.toNanos(maxWaitMicros));
                 lease.retainLocks(_ -> false);
             });
         }
