@@ -31,4 +31,4 @@ The profiles cover the first 4 s. A catch-up stages rows about as fast as the fi
 
 **Cost.** A validation that fails, or that meets other DDL, scans twice.
 
-**Tests.** `ConstraintValidationTest` and `CatchUpWorkTest.largeCatchUpValidatesOnlyTheKeysThatItStages`, which fail without their fixes. `KnownScaleIssuesTest.validationOfAForeignKeyIgnoresUpdatesOfOtherColumns` shows the catch-up inside BEGIN, and is expected to fail.
+**Tests.** `ConstraintValidationTest` and `CatchUpWorkTest.largeCatchUpValidatesOnlyTheKeysThatItStages`, which fail without their fixes. The planted bug is `validation-survives-ddl.patch`. `KnownScaleIssuesTest.validationOfAForeignKeyIgnoresUpdatesOfOtherColumns` shows the catch-up inside BEGIN, and is expected to fail.

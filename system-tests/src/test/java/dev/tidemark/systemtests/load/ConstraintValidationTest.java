@@ -20,6 +20,7 @@ class ConstraintValidationTest extends SingleNodeFixture {
             "ALTER TABLE mounts ADD CONSTRAINT mounted FOREIGN KEY (probe_id) REFERENCES probes NOT VALID";
     private static final String VALIDATED_COUNT =
             "SELECT count(*) FROM pg_constraint WHERE conname = 'mounted' AND convalidated";
+    private static final String SCAN_COUNTER = "tidemark_worker_rows_scanned_total";
     private static final String RESERVATION_COUNTER = "tidemark_sequencer_reservations_total";
 
     @BeforeEach
@@ -47,19 +48,24 @@ class ConstraintValidationTest extends SingleNodeFixture {
         assertThat(sumCounter(cluster, RESERVATION_COUNTER)).isEqualTo(reservationCount);
     }
 
-    /** The constraint stays invalid in either order. The delay makes it likely that the orphan arrives during the scan. */
+    /** The constraint stays invalid in either order. The orphan normally arrives during the scan. */
     @Test
     void validationFindsAnOrphanFromWhileItsKeyWasDropped() throws Exception {
         Connection validator = openConnections(1).getFirst();
+        executeAll(connection, "INSERT INTO mounts SELECT id FROM probes, generate_series(1, 4)");
         executeAll(
                 connection,
                 "BEGIN",
                 "ALTER TABLE mounts DROP CONSTRAINT mounted",
                 "INSERT INTO mounts VALUES (0)",
                 ADDITION);
+        double scannedRowCount = sumCounter(cluster, SCAN_COUNTER);
         CompletableFuture<String> validation = CompletableFuture.supplyAsync(
                 () -> executeForOutcome(validator, VALIDATION), Thread::startVirtualThread);
-        Thread.sleep(100);
+        await().pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(5))
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> validation.isDone() || sumCounter(cluster, SCAN_COUNTER) > scannedRowCount + 10_000);
 
         String commitOutcome = executeForOutcome(connection, "COMMIT");
         validation.join();

@@ -77,7 +77,8 @@ class LargeGroupWriteTest {
     void createTableAsKeepsOnlyTheFirstRowsOfAWindow() throws Exception {
         executeAll(client, """
                 CREATE TABLE newest AS SELECT id, padding FROM (
-                  SELECT id, repeat(md5(id::text), 200) AS padding, row_number() OVER (ORDER BY level DESC, id DESC) AS rank FROM readings) ranked
+                  SELECT id, first_value(repeat(md5(id::text), 200)) OVER newest_first AS padding, row_number() OVER newest_first AS rank
+                  FROM readings WINDOW newest_first AS (ORDER BY level DESC, id DESC)) ranked
                 WHERE rank <= 3""");
 
         assertThat(readLong(client, "SELECT min(id) FROM newest")).isEqualTo(ROW_COUNT - 2);
