@@ -30,7 +30,8 @@
 | `row_number() <= 3` in 7 groups | The same: 2.4, 9.7; 1.9, 10.1 | 2.3, 0.71; 1.9, 0.79 |
 | DISTINCT ON in 100,000 groups | Not run | 11.0, 24.9; 10.5, 18.7 |
 
-In other runs the first ratio was 1.5 to 2.4. Beside the query's work, a write pays for larger pages, the abandoned first read and its commits.
+At full scale, under the full load on disturbed machines, CREATE TABLE AS over 300 million events took 61 s and its query 46 s, in one run.
+In other local runs the first ratio was 1.5 to 2.4. Beside the query's work, a write pays for larger pages, the abandoned first read and its commits.
 
 | Option for extremes | Verdict |
 |---|---|

@@ -15,7 +15,7 @@ an ingest of 400,000 rows/s gives the next catch-up more keys than that, for eve
    It neither catches up nor defers a write. If there is an orphan, or any DDL commits meanwhile, the ordinary check runs: that DDL could have dropped the key, inserted an orphan and added the key again.
 2. Further keys go to a temporary file, and are validated in slices. The whole stage is validated again only if they are a quarter of it.
 
-With 500,000 children and 4 million parents on four overloaded cores, a validation now took 2.2, 1.8 and 1.3 s, and scans of both tables 0.8, 0.9 and 0.6 s.
+At full scale, on disturbed machines, the validation took 11.6 s and the scans 28 s, in one run. With 500,000 children and 4 million parents on four overloaded cores, a validation now took 2.2, 1.8 and 1.3 s, and scans of both tables 0.8, 0.9 and 0.6 s.
 
 **Wrong guess.** We expected the gateway's thread to bound rewrites and unique indexes, and planned to let workers evaluate the changes. A profile of a catch-up on 1.5 million insertions, with three nodes on four shared cores:
 

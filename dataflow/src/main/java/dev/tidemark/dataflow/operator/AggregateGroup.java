@@ -92,8 +92,9 @@ final class AggregateGroup {
             }
         }
         for (int index = 0; index < summaries.length; index++) {
+            // An additive row without summaries lacks this column, and so fails the statement instead of being ignored.
+            long copyCount = additiveRow.getLong(shape.keyWidth() + totals.length);
             if (additiveRow.get(shape.layout().groupWidth() + index) instanceof Row summary) {
-                long copyCount = (Long) Objects.requireNonNull(additiveRow.get(additiveRow.getWidth() - 1));
                 SummarizedScans.addSummary(
                         summaries[index], summary, diff * copyCount, shape.summaryCapacity(), memory);
             }

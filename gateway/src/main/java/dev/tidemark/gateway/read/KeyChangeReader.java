@@ -111,7 +111,8 @@ record KeyChangeReader(
         // The condition of a stored accumulation lists the keys too.
         return replaceKeys(
                 plain.reduction() instanceof ReadSpec.Accumulate accumulate
-                        ? plain.withReduction(new ReadSpec.Accumulate(accumulate.accumulation(), null))
+                        ? plain.withReduction(
+                                new ReadSpec.Accumulate(accumulate.accumulation(), null, accumulate.summary()))
                         : plain,
                 changedKeys);
     }

@@ -152,6 +152,30 @@ class CatchUpWorkTest {
         });
     }
 
+    /** The scan of 6,000 values is summarized, and its changes are so few that the gateway first lists the changed keys. */
+    @Test
+    void summarizedMaximaByKeySeeConcurrentChanges() {
+        Fixture.runScript(1, 300, fixture -> {
+            SimulatedClient batch = fixture.createClient("batch");
+            SimulatedClient writer = fixture.createClient("writer");
+            checkCommit(
+                    writer.executeWrite("INSERT INTO notes SELECT k, 2 + k % 300 * 2 FROM " + formatKeys(0, 1, 6_000)));
+            Transaction transaction = batch.runInteractively(
+                    "UPDATE events e SET status = (SELECT max(id + 1) FROM notes WHERE event_id = e.id) WHERE id <= 600");
+            checkCommit(writer.executeWrite("INSERT INTO notes VALUES (9000, 2)"));
+            checkCommit(writer.executeWrite("DELETE FROM notes WHERE id = 5999"));
+
+            checkCommit(batch.commitInteractively(transaction));
+
+            assertThat(writer.executeWrite(
+                                    "UPDATE events SET status = 0 WHERE (id, status) IN ((2, 9001), (600, 5700))")
+                            .results()
+                            .getFirst()
+                            .rowCount())
+                    .isEqualTo(2);
+        });
+    }
+
     @Test
     void largeJoinCatchesUpOnItsOwnKeys() {
         Fixture.runScript(1, 200, fixture -> {
