@@ -42,27 +42,36 @@ public final class LargeWriteQueue {
     /** The kinds of large writes, which differ in their usual duration. */
     public enum Kind {
         /** At least {@link BulkRateLimit#MIN_BULK_BYTES} of text or parameters. Most of its time is round trips. */
-        BATCH(8),
+        BATCH(8, 1),
 
         /** At least {@link #MIN_LARGE_BATCH_BYTES} of them. */
-        LARGE_BATCH(1),
+        LARGE_BATCH(1, 1),
+
+        /** At least {@link #MIN_HUGE_BATCH_BYTES} of them. It takes seconds, and much of the heap. */
+        HUGE_BATCH(0.5, 8),
 
         /** Many rows from a short text. */
-        SCAN(1);
+        SCAN(1, 1);
 
-        public static final int MIN_LARGE_BATCH_BYTES = 64 << 10;
+        private static final int MIN_LARGE_BATCH_BYTES = 64 << 10;
+        private static final int MIN_HUGE_BATCH_BYTES = 1 << 20;
 
-        private final int limitFactor;
+        private final double limitFactor;
+        private final int stallFactor;
 
-        Kind(int limitFactor) {
+        Kind(double limitFactor, int stallFactor) {
             this.limitFactor = limitFactor;
+            this.stallFactor = stallFactor;
         }
 
         /** Returns the kind of a write with {@code inputBytes} of text, parameters or COPY data, if it is large. */
         public static Kind fromInputBytes(long inputBytes) {
-            return inputBytes < BulkRateLimit.MIN_BULK_BYTES
-                    ? SCAN
-                    : inputBytes < MIN_LARGE_BATCH_BYTES ? BATCH : LARGE_BATCH;
+            if (inputBytes < BulkRateLimit.MIN_BULK_BYTES) {
+                return SCAN;
+            }
+            return inputBytes < MIN_LARGE_BATCH_BYTES
+                    ? BATCH
+                    : inputBytes < MIN_HUGE_BATCH_BYTES ? LARGE_BATCH : HUGE_BATCH;
         }
     }
 
@@ -75,6 +84,7 @@ public final class LargeWriteQueue {
         private final long arrivalTimestamp;
         private final long sequence;
         private final CompletableFuture<Boolean> grant = new CompletableFuture<>();
+        private long grantNanos;
 
         private Permit(TableQueue queue, long arrivalTimestamp, long sequence) {
             this.queue = queue;
@@ -109,6 +119,10 @@ public final class LargeWriteQueue {
         private final List<Permit> overdue = new ArrayList<>(0);
 
         private long lastGrantNanos;
+
+        /** That of the last write that has ended. Writes that are merely slow must not become overdue, or each would slow the others further. */
+        private long lastDurationNanos;
+
         private boolean isWatched;
 
         TableQueue(Key key) {
@@ -156,8 +170,10 @@ public final class LargeWriteQueue {
 
     private synchronized List<Permit> removePermit(Permit permit) {
         TableQueue queue = permit.queue;
-        if (!queue.running.remove(permit) && !queue.waiting.remove(permit)) {
-            queue.overdue.remove(permit);
+        if (queue.running.remove(permit) || queue.overdue.remove(permit)) {
+            queue.lastDurationNanos = platform.getNanos() - permit.grantNanos;
+        } else {
+            queue.waiting.remove(permit);
         }
         List<Permit> granted = takeGrants(queue);
         if (queue.running.isEmpty() && queue.overdue.isEmpty() && queues.remove(queue.key, queue)) {
@@ -187,7 +203,11 @@ public final class LargeWriteQueue {
     /** The running writes may need the memory of the waiting ones, and would be refused before the usual timeouts have admitted those. */
     private boolean isStalled(TableQueue queue) {
         long stalledNanos = platform.getNanos() - queue.lastGrantNanos;
-        return stalledNanos >= MIN_STALL_NANOS << Math.min(queue.overdue.size(), MAX_STALL_DOUBLING_COUNT)
+        long timeoutNanos = Math.max(
+                (queue.key.kind().stallFactor * MIN_STALL_NANOS)
+                        << Math.min(queue.overdue.size(), MAX_STALL_DOUBLING_COUNT),
+                2 * queue.lastDurationNanos);
+        return stalledNanos >= Math.min(timeoutNanos, MIN_STALL_NANOS << MAX_STALL_DOUBLING_COUNT)
                 || (stalledNanos >= POLL_INTERVAL_NANOS
                         && memory.getWaiterCount() > 0
                         && System.nanoTime() - memory.getLastGrantNanos() >= MIN_STALL_NANOS);
@@ -200,12 +220,14 @@ public final class LargeWriteQueue {
             granted.add(queue.waiting.removeFirst());
             queue.running.add(granted.getLast());
             queue.lastGrantNanos = platform.getNanos();
+            granted.getLast().grantNanos = queue.lastGrantNanos;
         }
         return granted;
     }
 
     private int computeLimit(Kind kind) {
-        return Math.max(MIN_RUNNING_COUNT, kind.limitFactor * maxRunningCount / queueCountsByKind[kind.ordinal()]);
+        return Math.max(
+                MIN_RUNNING_COUNT, (int) (kind.limitFactor * maxRunningCount) / queueCountsByKind[kind.ordinal()]);
     }
 
     private static void completeGrants(List<Permit> permits) {

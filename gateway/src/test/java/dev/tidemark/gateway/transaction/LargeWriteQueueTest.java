@@ -83,6 +83,25 @@ class LargeWriteQueueTest {
         });
     }
 
+    @Test
+    void slowWritesReturnToTheLimitOnceTheirDurationIsKnown() {
+        int[] runningCount = {0};
+        for (int index = 0; index < 200; index++) {
+            platform.runInBackground(() -> {
+                try (Permit permit = queue.requestPermit(KEY, 0)) {
+                    permit.awaitGrant(new Cancellation());
+                    runningCount[0]++;
+                    if (platform.getNanos() > TimeUnit.MINUTES.toNanos(1)) {
+                        assertThat(runningCount[0]).isLessThanOrEqualTo(LIMIT);
+                    }
+                    sleepMillis(10_000);
+                    runningCount[0]--;
+                }
+            });
+        }
+        platform.runUntilIdle(TimeUnit.MINUTES.toNanos(10));
+    }
+
     private void runScript(Runnable script) {
         platform.runInBackground(() -> {
             script.run();
