@@ -14,3 +14,6 @@ because a cancellation alone would let later pipelines run that may depend on th
 **Cost.** A client whose own timeout is shorter than its write never gets that write committed. Its retry used to find the first attempt's commit. A disconnect is noticed late if over 128 KiB of input are unread.
 
 **Tests.** `AbandonedWriteTest`, and `InterruptTest.endsLongWriteOfDisconnectedClientAndSkipsItsLaterInput`.
+
+**Cause, on the workers.** Pages ran in the order of arrival, and the first pages of catch-ups shared their threads with small reads. The expiry queued behind large sorts, and waited for the slowest worker.
+[Priorities and fair turns](worker-priorities.md) fix that, and make long scans on a busy worker two to three times as long. `PageSchedulerTest`, `WorkPriorityTest` and `PreparationMajorityTest` show it.

@@ -62,6 +62,22 @@ Charging the sorts was switched every 4 s during three UPDATEs, without steal. C
 | Not charged | 6.6 / 21, 6.8 / 21, 5.9 / 18 | 5.8 / 22, 5.9 / 22, 5.0 / 15 | 5.2, 7.7, 9.6 |
 | **Charged** | 4.7 / 17, 4.4 / 11, 3.8 / 10 | 4.1 / 11, 3.9 / 10, 3.4 / 9 | 3.0, 2.5, 2.8 |
 
+**Over a whole UPDATE the p99 did not improve.** The builds alternated, without steal, and the later one also has unrelated changes.
+
+| ms | 2dce53f4 | With all of this | Goal |
+|---|---|---|---|
+| Correction in an UPDATE, p50 | 6.2, 6.2, 6.4 | 4.5, 4.4, 4.6 | |
+| The same, p99 | 18, 17, 18 | 16, 17, 23 | 15: **missed** |
+| Hold writers' p99 in it | 19, 19, 22 | 17, 22, 52 | 40: **missed once** |
+| The UPDATE, s | 7.7, 8.9, 10.0 | 13.3, 16.1, 15.3 | |
+| Correction p99 in a sweep | 28, 23, 16 | 32, 18, 16 | 10: **missed** |
+| Hold writers' p99 in it | 42, 42, 26 | 42, 32, 29 | 20: **missed** |
+| The sweep, s | 0.4, 1.1, 1.1 | 0.3, 1.3, 1.1 | 1.5 |
+
+The last run had one stall of 113 ms, for which the log's `fdatasync` waited in `folio_wait_bit`.
+
+On 15 machines with a steal of 0.8 cores, an expiry completed 3.7 times per second during the build of a view, of the 4 that are due, against 1.2 to 1.5 on quieter ones before. Scans took 2.4 to 2.9 times as long.
+
 The fair queue, the majority and the hedge delay were not measured by themselves.
 
 ### Backups and copies
@@ -88,8 +104,10 @@ The detector still runs only with ten or more workers on other hosts, and does n
 
 ## What stands in the way
 
-- **A sweep on one machine misses both goals,** at 24 to 29 ms for corrections and 50 to 58 for hold writers, as before. It has about 3,000 requests of each kind, so 30 decide the p99.
+- **A sweep on one machine misses both goals,** as before. It has about 3,000 requests of each kind, so 30 decide the p99.
   About 70 hold updates get a mismatch from its commit, because the sequencer does not test their rows against the range. That is the next thing to try. Each takes 15 to 73 ms: a first call, the workers' apply, a read and a second call, all on cold code while the compilers use 2 to 3 cores.
   Spreading its count over 1.9 s changed nothing. Even without any large statement, the load with its hold writers has a p99 of [9 to 10 ms](background-throttle.md#causes).
+- **An UPDATE's load probably comes in bursts.** A sort is charged only when it ends, and some pages waited the full second after which all paused threads resume. Charging an estimate when the reference arrives was not tried.
+- **The expiry takes six or more rounds in a row.** On machines with much steal it completed only three times per second without any other work, so it can still fall behind.
 - **A disk that the log shares.** Its syncs queue behind any bulk writer, and no method of write-back removed that. On 15 machines, where the log had its own disks, a backup left the p99 at 50 ms, against 51.
 - **Merges after a large UPDATE** still take up to 6 cores for some seconds, because a backlog lifts their limit.
