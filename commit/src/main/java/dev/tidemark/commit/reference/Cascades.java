@@ -38,7 +38,7 @@ final class Cascades {
     /** This object and its collections while they are empty. */
     private static final int INSTANCE_BYTES = 832;
 
-    private static final int LINK_BYTES = 384;
+    private static final int LINK_BYTES = 448;
     private static final int GROUP_BYTES = 576;
 
     /** A child with its entries in a group, the changed children and the outcomes, without its encoding. */
@@ -88,7 +88,8 @@ final class Cascades {
         }
     }
 
-    private record LinkGroups(Link link, Map<Key, Group> groups, Set<Key> loadedKeys) {}
+    private record LinkGroups(
+            Link link, Map<Key, Group> groups, Set<Key> loadedKeys, KeyLookup.TrackedKeys trackedKeys) {}
 
     /** The children of one key. */
     private static final class Group {
@@ -201,7 +202,9 @@ final class Cascades {
     private Group getGroup(Link link, Key key) {
         LinkGroups owner = groupsByLink.computeIfAbsent(link, _ -> {
             memory.addBytes(LINK_BYTES);
-            return new LinkGroups(link, new HashMap<>(), new HashSet<>());
+            Set<Key> loadedKeys = new HashSet<>();
+            return new LinkGroups(
+                    link, new HashMap<>(), loadedKeys, link.getChildren().createTrackedKeys(loadedKeys, memory));
         });
         return owner.groups().computeIfAbsent(key, _ -> {
             memory.addBytes(GROUP_BYTES + key.estimateHeapBytes());
@@ -215,7 +218,7 @@ final class Cascades {
             if (!owner.loadedKeys().isEmpty()) {
                 owner.link()
                         .getChildren()
-                        .readRowChanges(source, owner.loadedKeys(), afterTimestamp, timestamp, (key, update) -> {
+                        .readRowChanges(source, owner.trackedKeys(), afterTimestamp, timestamp, (key, update) -> {
                             if (owner.loadedKeys().contains(key)) {
                                 addRow(getGroup(owner.link(), key), update.row(), update.diff());
                             }
@@ -288,6 +291,7 @@ final class Cascades {
                 checkpoint.run();
             });
             owner.loadedKeys().addAll(keys);
+            keys.forEach(owner.trackedKeys()::addKey);
         });
     }
 

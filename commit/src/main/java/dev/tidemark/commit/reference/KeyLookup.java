@@ -6,6 +6,7 @@ import dev.tidemark.core.Bytes;
 import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.memory.MemoryContext;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.KeyCondition;
 import dev.tidemark.dataflow.source.KeyHashes;
@@ -39,6 +40,7 @@ final class KeyLookup {
     private final List<Integer> readOrder;
 
     private final List<Integer> keyOrder;
+    private final boolean isKeyOrder;
     private final ReadSpec.Reduction counting;
 
     KeyLookup(TableDefinition table, List<Integer> keyColumns) {
@@ -46,6 +48,7 @@ final class KeyLookup {
         this.keyColumns = keyColumns;
         List<Integer> prefix = table.findKeyPrefix(List.of(), keyColumns);
         readColumns = prefix.size() == keyColumns.size() && prefix.containsAll(keyColumns) ? prefix : keyColumns;
+        isKeyOrder = readColumns.equals(keyColumns);
         readOrder = readColumns.stream().map(keyColumns::indexOf).toList();
         keyOrder = keyColumns.stream().map(readColumns::indexOf).toList();
         List<Expression> keys = readColumns.stream()
@@ -75,8 +78,8 @@ final class KeyLookup {
 
     /** Passes the changes of those counts to {@code consumer}, and possibly those of other keys. */
     void readCountChanges(
-            DataSource source, Set<Key> keys, long afterTimestamp, long timestamp, ObjLongConsumer<Key> consumer) {
-        source.readChanges(createChangeRead(keys).withReduction(counting), afterTimestamp, timestamp)
+            DataSource source, TrackedKeys keys, long afterTimestamp, long timestamp, ObjLongConsumer<Key> consumer) {
+        source.readChanges(keys.createRead().withReduction(counting), afterTimestamp, timestamp)
                 .drain(update -> passCount(update, consumer));
     }
 
@@ -88,9 +91,12 @@ final class KeyLookup {
 
     /** As {@link #readCountChanges}, for the rows. */
     void readRowChanges(
-            DataSource source, Set<Key> keys, long afterTimestamp, long timestamp, BiConsumer<Key, Update> consumer) {
-        source.readChanges(createChangeRead(keys), afterTimestamp, timestamp)
-                .drain(update -> passRow(update, consumer));
+            DataSource source,
+            TrackedKeys keys,
+            long afterTimestamp,
+            long timestamp,
+            BiConsumer<Key, Update> consumer) {
+        source.readChanges(keys.createRead(), afterTimestamp, timestamp).drain(update -> passRow(update, consumer));
     }
 
     private static Iterable<List<Key>> splitKeys(Collection<Key> keys) {
@@ -99,20 +105,48 @@ final class KeyLookup {
 
     private ReadSpec createRead(Collection<Key> keys) {
         Set<Bytes> encodedKeys = HashSet.newHashSet(keys.size());
-        boolean isKeyOrder = readColumns.equals(keyColumns);
-        keys.forEach(
-                key -> encodedKeys.add(isKeyOrder ? key.encoded() : KeyCodec.encodeColumns(key.values(), readOrder)));
+        keys.forEach(key -> encodedKeys.add(encodeKey(key)));
         return ReadSpec.of(tableId, new KeyCondition.Equal(readColumns, encodedKeys));
     }
 
-    /** It does not copy {@code keys}, because a catch-up of few changes must not cost as much as all of them. */
-    private ReadSpec createChangeRead(Set<Key> keys) {
-        if (keys.size() > KeyHashes.MAX_COUNT) {
-            return ReadSpec.of(tableId, KeyCondition.ALL);
+    /** Returns a set for reads of changes that follows {@code keys}. */
+    TrackedKeys createTrackedKeys(Set<Key> keys, MemoryContext memory) {
+        return new TrackedKeys(keys, memory);
+    }
+
+    /** Follows a set of keys without copying it for each read, because a catch-up of few changes must not cost as much as all of them. */
+    final class TrackedKeys {
+        private static final int REORDERED_KEY_BYTES = 80;
+
+        private final Set<Bytes> encodedKeys;
+        private final MemoryContext memory;
+
+        private TrackedKeys(Set<Key> keys, MemoryContext memory) {
+            encodedKeys = isKeyOrder ? new EncodedKeys(keys) : new HashSet<>();
+            this.memory = memory;
+            if (!isKeyOrder) {
+                keys.forEach(this::addKey);
+            }
         }
-        return readColumns.equals(keyColumns)
-                ? ReadSpec.of(tableId, new KeyCondition.Equal(readColumns, new EncodedKeys(keys)))
-                : createRead(keys);
+
+        /** Call it for each key that the followed set  gains. It must lose none. */
+        void addKey(Key key) {
+            if (!isKeyOrder && encodedKeys.add(encodeKey(key))) {
+                memory.addBytes(REORDERED_KEY_BYTES + key.encoded().getLength());
+            }
+        }
+
+        private ReadSpec createRead() {
+            return ReadSpec.of(
+                    tableId,
+                    encodedKeys.size() > KeyHashes.MAX_COUNT
+                            ? KeyCondition.ALL
+                            : new KeyCondition.Equal(readColumns, encodedKeys));
+        }
+    }
+
+    private Bytes encodeKey(Key key) {
+        return isKeyOrder ? key.encoded() : KeyCodec.encodeColumns(key.values(), readOrder);
     }
 
     private void passCount(Update update, ObjLongConsumer<Key> consumer) {

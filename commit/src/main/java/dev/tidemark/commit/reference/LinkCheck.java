@@ -261,6 +261,8 @@ final class LinkCheck {
     void forgetReads() {
         parents.counts.clear();
         children.counts.clear();
+        parents.trackedKeys = null;
+        children.trackedKeys = null;
         entries.values().forEach(this::markUnchecked);
     }
 
@@ -268,6 +270,8 @@ final class LinkCheck {
     private final class Counts {
         private final KeyLookup lookup;
         private final Object2LongOpenHashMap<Key> counts = new Object2LongOpenHashMap<>(0);
+
+        private KeyLookup.@Nullable TrackedKeys trackedKeys;
 
         Counts(KeyLookup lookup) {
             this.lookup = lookup;
@@ -285,13 +289,19 @@ final class LinkCheck {
         /** A read that fails leaves its keys unknown. */
         void readCounts(DataSource source, List<Key> keys, long timestamp) {
             if (!keys.isEmpty()) {
-                lookup.readCounts(source, keys, timestamp, counts::put);
+                lookup.readCounts(source, keys, timestamp, (key, count) -> {
+                    counts.put(key, count);
+                    if (trackedKeys != null) {
+                        trackedKeys.addKey(key);
+                    }
+                });
             }
         }
 
         void advanceTimestamp(DataSource source, long afterTimestamp, long timestamp) {
             if (!counts.isEmpty()) {
-                lookup.readCountChanges(source, counts.keySet(), afterTimestamp, timestamp, (key, difference) -> {
+                trackedKeys = trackedKeys == null ? lookup.createTrackedKeys(counts.keySet(), memory) : trackedKeys;
+                lookup.readCountChanges(source, trackedKeys, afterTimestamp, timestamp, (key, difference) -> {
                     if (isKnown(key)) {
                         counts.addTo(key, difference);
                         markEntry(key);

@@ -13,6 +13,7 @@ import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the {@link ChangedKeys} of a stage, for the primary key and the unique constraints of each table. A table with a change
+ * Collects the {@link ChangedKeys} of a stage, for the primary key, the unique constraints and, while they are few, the other indexes of each table. A table with a change
  * that it has not seen, or with too many keys, gets none. Not thread-safe.
  */
 final class ChangedKeyCollector {
@@ -29,6 +30,11 @@ final class ChangedKeyCollector {
     private static final long MAX_HEAP_BYTES = 4L * Long.BYTES * KeyHashes.MAX_COUNT;
 
     private static final long MAX_SCARCE_HEAP_BYTES = 2 << 20;
+
+    /** Past this many updates of a table, only its unique keys keep their hashes. So large a commit is rare, and costs a reader one catch-up. */
+    private static final int MAX_INDEXED_UPDATE_COUNT = 1 << 17;
+
+    private final Int2LongOpenHashMap updateCountsByTableId = new Int2LongOpenHashMap();
 
     /** The list of a table starts with its primary key, and is empty once its keys are unknown. */
     private final Int2ObjectMap<List<ColumnHashes>> hashesByTableId = new Int2ObjectLinkedOpenHashMap<>();
@@ -38,10 +44,15 @@ final class ChangedKeyCollector {
     /** Its keys have been added. */
     private @Nullable ReadSpec lastScan;
 
-    private record ColumnHashes(List<Integer> columns, KeyHashes.Builder builder) {}
+    /** A list has all unique ones first. */
+    private record ColumnHashes(List<Integer> columns, boolean isUnique, KeyHashes.Builder builder) {}
 
     void addUpdate(TableUpdate update, Catalog catalog) {
         List<ColumnHashes> table = getHashes(update.tableId(), catalog);
+        if (updateCountsByTableId.addTo(update.tableId(), 1) == MAX_INDEXED_UPDATE_COUNT) {
+            truncateHashes(update.tableId(), (int)
+                    table.stream().filter(ColumnHashes::isUnique).count());
+        }
         for (int index = 0; index < table.size(); index++) {
             ColumnHashes hashes = table.get(index);
             addKey(hashes, index == 0 ? update.key() : KeyCodec.encodeColumns(update.row(), hashes.columns()));
@@ -139,10 +150,20 @@ final class ChangedKeyCollector {
         if (table != null
                 && (table.kind() == TableKind.BASE || table.kind() == TableKind.UNIQUE_KEYS)
                 && catalog.hasReached(ClusterVersion.V0_6)) {
-            hashes.add(new ColumnHashes(table.primaryKey(), new KeyHashes.Builder()));
+            hashes.add(new ColumnHashes(table.primaryKey(), true, new KeyHashes.Builder()));
             table.uniqueConstraints().stream()
                     .filter(constraint -> !constraint.isComputed())
-                    .forEach(constraint -> hashes.add(new ColumnHashes(constraint.columns(), new KeyHashes.Builder())));
+                    .forEach(constraint ->
+                            hashes.add(new ColumnHashes(constraint.columns(), true, new KeyHashes.Builder())));
+            // A read by equality usually has all columns of an index, or only the first.
+            for (List<Integer> key : table.listKeys()) {
+                for (List<Integer> columns :
+                        key.isEmpty() ? List.<List<Integer>>of() : List.of(key, key.subList(0, 1))) {
+                    if (hashes.stream().noneMatch(other -> other.columns().equals(columns))) {
+                        hashes.add(new ColumnHashes(List.copyOf(columns), false, new KeyHashes.Builder()));
+                    }
+                }
+            }
         }
         return hashes;
     }

@@ -46,6 +46,10 @@ class CatchUpWorkTest {
             "INSERT INTO notes SELECT k, k FROM # WHERE k <= 2 * %d",
             "UPDATE events SET status = 1 FROM # WHERE code = k",
             "DELETE FROM events WHERE id IN (SELECT k FROM #)",
+            "WITH gone AS (DELETE FROM events USING # WHERE id = k RETURNING id) INSERT INTO notes SELECT id, NULL FROM gone",
+            "UPDATE events SET status = 1 WHERE id %% 2 = 0",
+            "DELETE FROM events WHERE id > 0 AND code %% 2 = 0",
+            "INSERT INTO notes SELECT max(id), NULL FROM events WHERE id %% 2 = 0 GROUP BY id %% 4",
             "MERGE INTO events USING # ON id = k WHEN MATCHED THEN UPDATE SET status = 1 WHEN NOT MATCHED THEN INSERT VALUES (k, k, 1)");
 
     /** A simulated cluster of the latest version. Its table has the first {@code storedCount} even keys. */
@@ -205,10 +209,15 @@ class CatchUpWorkTest {
                 "INSERT INTO events SELECT k, k, 1 FROM # ON CONFLICT (code) DO UPDATE SET status = 1"
             })
     void concurrentBatchesOfInterleavedKeysNeitherRetryNorWait(String write) {
+        checkConcurrentBatches(write, 2);
+    }
+
+    /** One in {@code storedDivisor} of the keys of the batches is in {@code events}. */
+    private static void checkConcurrentBatches(String write, int storedDivisor) {
         int batchCount = 8;
         for (int keyCount : KEY_COUNTS) {
             List<SequencerMetrics> metrics = new ArrayList<>();
-            Fixture.runScript(keyCount, batchCount * keyCount / 2, fixture -> {
+            Fixture.runScript(keyCount, batchCount * keyCount / storedDivisor, fixture -> {
                 metrics.add(fixture.cluster.getMetrics());
                 List<SimulatedClient> clients = IntStream.range(0, batchCount)
                         .mapToObj(index -> fixture.createClient("batch" + index))
@@ -226,6 +235,13 @@ class CatchUpWorkTest {
                     .as("mismatches and deferrals of batches of %d keys", keyCount)
                     .containsOnly(0.0);
         }
+    }
+
+    /** Each batch reads {@code notes} by an index that is not unique, and inserts keys of it that no other reads. */
+    @Test
+    void concurrentBatchesWithReadsOfAnIndexDoNotRetry() {
+        checkConcurrentBatches(
+                "INSERT INTO notes SELECT k, k FROM # WHERE NOT EXISTS (SELECT FROM notes WHERE event_id = k)", 1);
     }
 
     /** The update changes a row that the query has read, but not its result. */

@@ -76,6 +76,30 @@ class ForeignKeyCatchUpTest {
                 .checkSeeds(100);
     }
 
+    /** Neither index has the columns in the order of the foreign key. */
+    @Test
+    void keyInAnotherOrderThanItsIndexesCatchesUp() {
+        new CatchUpScenario(
+                        new RequestLimits(4, 1 << 20, 256),
+                        List.of(
+                                "CREATE TABLE bays (hall bigint, number bigint, PRIMARY KEY (hall, number))",
+                                "CREATE TABLE loads (id bigint PRIMARY KEY, hall bigint, number bigint, FOREIGN KEY (number, hall) REFERENCES bays (number, hall) ON DELETE CASCADE)",
+                                "CREATE INDEX ON loads (hall, number)",
+                                "INSERT INTO bays SELECT 20, n FROM generate_series(0, 3) n",
+                                "INSERT INTO loads SELECT n, 20, n % 2 FROM generate_series(0, 3) n"),
+                        List.of(
+                                "DELETE FROM bays WHERE number = # % 4",
+                                "INSERT INTO loads SELECT 30 + # + 12 * id, 20, (number + #) % 4 FROM loads WHERE id = # % 4"),
+                        List.of(SAVEPOINT, ROLLBACK),
+                        List.of(
+                                "UPDATE loads SET number = b.number FROM bays b WHERE (b.hall, b.number) = (20, # % 4) AND id = # % 4",
+                                "DELETE FROM bays WHERE (hall, number) = (20, 2 + # % 2) AND NOT EXISTS (SELECT FROM loads l WHERE l.number = bays.number)"),
+                        true,
+                        session -> session.queryRows(
+                                "SELECT -1, * FROM bays UNION ALL SELECT * FROM loads ORDER BY 1, 2, 3"))
+                .checkSeeds(60);
+    }
+
     /** The keys that these writes defer depend on the loads, which concurrent writes change. */
     @ParameterizedTest
     @CsvSource({"8192, false", "4, false", "4, true"})
