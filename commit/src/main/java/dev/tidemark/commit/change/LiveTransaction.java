@@ -451,9 +451,9 @@ public final class LiveTransaction implements AutoCloseable {
         return workingSet.toReads();
     }
 
-    /** Returns the reads of the statements, carried or not, without their rows. */
-    public ReadSet collectStatementReads() {
-        return source.collectReads();
+    /** Adds the reads of the statements, carried or not, to {@code reads}, and returns that. */
+    public ReadSet collectStatementReads(ReadSet reads) {
+        return source.collectReads(reads);
     }
 
     /** Returns the ids of the tables that the statements have read. */

@@ -47,6 +47,7 @@ public final class ReadSet {
 
     private final @Nullable MemoryContext memory;
     private long countedBytes;
+    private int maxKeyCount = MAX_KEY_COUNT;
 
     /** Creates a set whose hashes stay small. */
     public ReadSet() {
@@ -56,6 +57,18 @@ public final class ReadSet {
     /** Creates a set for the keys of large batches. Its size past {@link #MAX_UNCOUNTED_BYTES} counts in {@code memory} until that is closed. */
     public ReadSet(MemoryContext memory) {
         this.memory = memory;
+    }
+
+    /** Returns an empty set for a copy of others, whose memory counts in those. */
+    public static ReadSet createCopyTarget() {
+        return createCopyTarget(MAX_KEY_COUNT);
+    }
+
+    /** The same, and it keeps only the hashes of more than {@code maxKeyCount} keys. */
+    public static ReadSet createCopyTarget(int maxKeyCount) {
+        ReadSet reads = new ReadSet(MemoryContext.UNTRACKED);
+        reads.maxKeyCount = maxKeyCount;
+        return reads;
     }
 
     public synchronized void add(ReadSpec spec) {
@@ -172,7 +185,7 @@ public final class ReadSet {
         return keySets.computeIfAbsent(shape, _ -> createKeySet(table.primaryKey()));
     }
 
-    private static KeySummary createKeySet(List<Integer> columns) {
-        return new KeySummary(columns, MAX_KEY_COUNT, MAX_KEY_BYTES);
+    private KeySummary createKeySet(List<Integer> columns) {
+        return new KeySummary(columns, maxKeyCount, MAX_KEY_BYTES);
     }
 }

@@ -81,8 +81,8 @@ final class RecordingSource implements DataSource {
         this.mustStaySmall = mustStaySmall;
     }
 
-    ReadSet collectReads() {
-        ReadSet reads = new ReadSet(MemoryContext.UNTRACKED);
+    /** Adds all reads to {@code reads}, and returns that. */
+    ReadSet collectReads(ReadSet reads) {
         reads.addAll(uncarriedReads);
         workingSet.toReads().stream()
                 .map(CarriedRead::spec)

@@ -159,7 +159,8 @@ class LiveTransactionPropertyTest {
         }
 
         void checkReadSet() {
-            List<ReadSpec> readSet = live.collectStatementReads().toSpecs();
+            List<ReadSpec> readSet =
+                    live.collectStatementReads(ReadSet.createCopyTarget()).toSpecs();
             generator.writeRows(
                     database,
                     60,

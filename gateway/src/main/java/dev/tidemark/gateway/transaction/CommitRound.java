@@ -15,6 +15,7 @@ import dev.tidemark.commit.protocol.RowLocks;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.slot.PublishedTable;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -57,6 +58,9 @@ final class CommitRound {
     /** A stage with few updates to catch up on waits for an older one up to this many times in a row. */
     private static final int MAX_CONSECUTIVE_WAIT_COUNT = 8;
 
+    /** The tail is unlikely to reach further back than this. */
+    private static final long MAX_EARLY_ATTEMPT_AGE_MICROS = TimeUnit.SECONDS.toMicros(10);
+
     private static final int MAX_MISMATCH_COUNT = 1_000;
 
     private final TransactionServices services;
@@ -72,6 +76,7 @@ final class CommitRound {
     private final long startNanos;
     private @Nullable CatalogChange catalogChange;
     private boolean hasCaughtUp;
+    private boolean hasAttempted;
     private long catchUpStartNanos;
 
     /** The number of updates that the transaction had read before the last catch-up. */
@@ -155,12 +160,16 @@ final class CommitRound {
 
     /** Returns whether evaluating may take much longer than reading the outcomes first. Streamed input must be read anyway. */
     private boolean mayScan() {
+        return hasScan() && !evaluator.hasUnreadInput();
+    }
+
+    private boolean hasScan() {
         boolean scans = false;
         for (LiveStatement statement : liveTransaction.getStatements()) {
             ExecutablePlan plan = statement.getPlan();
             scans |= plan != null && !plan.getDataflow().isIndexed();
         }
-        return scans && !evaluator.hasUnreadInput();
+        return scans;
     }
 
     /**
@@ -171,6 +180,9 @@ final class CommitRound {
         state.getAdmission().admitCatchUp(evaluator);
         if (RequestBuilder.isLinear(liveTransaction)) {
             liveTransaction.startStaging();
+        }
+        if (prepareEarlyAttempt()) {
+            return null;
         }
         long checkedTimestamp = liveTransaction.getTimestamp();
         if (hasCaughtUp && liveTransaction.isStaged()) {
@@ -208,8 +220,32 @@ final class CommitRound {
                 liveTransaction.getTimestamp());
     }
 
+    /**
+     * Returns true if the first attempt should precede any catch-up. A batch that reads by key rarely has a conflict, which the sequencer
+     * rules out from the hashes alone, whereas a catch-up has the workers look up every key again.
+     */
+    private boolean prepareEarlyAttempt() {
+        long timestamp = liveTransaction.getTimestamp();
+        if (hasCaughtUp
+                || hasAttempted
+                || liveTransaction.getError() != null
+                || changesCatalog()
+                || !liveTransaction.getCatalog().hasReached(ClusterVersion.V0_6)
+                || state.getLatestSnapshot().timestamp() - timestamp > MAX_EARLY_ATTEMPT_AGE_MICROS
+                || liveTransaction.getStatements().stream().noneMatch(LiveStatement::readsTables)
+                || hasScan()) {
+            return false;
+        }
+        if (!liveTransaction.isStaged()) {
+            return true;
+        }
+        evaluator.openStage().prepareCommit(false);
+        return evaluator.validateStage(timestamp) == null;
+    }
+
     /** Returns the result, or null after catching up for another attempt. */
     private @Nullable CommitReport attemptCommit() {
+        hasAttempted = true;
         RowLocks locks = requiredLocks.describeLocks();
         boolean mayFold = state.findCatalogBuilder() == null;
         QueueHead head = requiredLocks.listsRows() || !mayFold
@@ -307,6 +343,10 @@ final class CommitRound {
 
     /** A small transaction is normally folded, so it reserves only after a second mismatch, or to refill a queue head. */
     private CommitRequest.@Nullable ReservationRequest chooseReservation(boolean readsQueueHead) {
+        if (!hasCaughtUp && !liveTransaction.isSmall()) {
+            // Nothing tells yet how long its catch-up takes.
+            return reservations.createEmptyRequest();
+        }
         boolean expectsFolding = liveTransaction.isSmall() || RequestBuilder.isLinear(liveTransaction);
         return expectsFolding && mismatchCount == 0 && !readsQueueHead
                 ? null

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.transaction;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tidemark.commit.change.LiveTransaction;
+import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.protocol.SequencerRequest.LeaseRows;
 import dev.tidemark.core.Bytes;
 import dev.tidemark.core.Cancellation;
@@ -111,7 +112,9 @@ final class JoinedRowLease implements AutoCloseable {
     /** Adds the keys that were not collected before to {@link #keyBytes}, and omits those past its limit. */
     private Set<RowKey> readChangedKeys(JoinFanOut fanOut, long timestamp) {
         LiveTransaction liveTransaction = evaluator.getLiveTransaction();
-        List<ReadSpec> reads = liveTransaction.collectStatementReads().toSpecs();
+        List<ReadSpec> reads = liveTransaction
+                .collectStatementReads(ReadSet.createCopyTarget())
+                .toSpecs();
         Set<RowKey> changedKeys = new HashSet<>();
         for (int tableId : fanOut.getTableIds()) {
             List<ReadSpec> tableReads =

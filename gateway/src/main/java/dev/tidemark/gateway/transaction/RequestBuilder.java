@@ -5,6 +5,7 @@ import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.PlanDigest;
+import dev.tidemark.commit.change.ReadSet;
 import dev.tidemark.commit.change.ResultBudget;
 import dev.tidemark.commit.change.TableChanges;
 import dev.tidemark.commit.change.WriteStrategy;
@@ -134,10 +135,13 @@ final class RequestBuilder {
                     refills);
         }
 
+        ReadSet reads = liveTransaction.getCatalog().hasReached(ClusterVersion.V0_6)
+                ? ReadSet.createCopyTarget(evaluator.getLimits().getMaxListedKeyCount())
+                : ReadSet.createCopyTarget();
         return new CommitRequest.Reads(
                 folding,
                 CarriedReads.EMPTY,
-                summarizeReads(evaluator.collectStatementReads().toSpecs(), evaluator),
+                summarizeReads(evaluator.collectStatementReads(reads).toSpecs(), evaluator),
                 validated);
     }
 

@@ -62,6 +62,11 @@ final class ReservationPolicy {
         return CATCH_UP_FACTOR * TimeUnit.NANOSECONDS.toMicros(catchUpNanos) <= ReservationRequest.MAX_TIMEOUT_MICROS;
     }
 
+    /** Returns terms that reserve nothing. The sequencer still examines as much of the tail as for any other terms. */
+    ReservationRequest createEmptyRequest() {
+        return new ReservationRequest(ownerId, 0, false, 0);
+    }
+
     /** Returns the terms for an attempt whose catch-up took {@code catchUpNanos}, of a transaction that is small or not. */
     ReservationRequest createRequest(long catchUpNanos, boolean isSmall) {
         long catchUpMicros = TimeUnit.NANOSECONDS.toMicros(catchUpNanos);
@@ -78,7 +83,7 @@ final class ReservationPolicy {
         // The catch-ups of a large transaction get shorter by themselves, and those of a small one do not.
         if ((isSmall ? catchUpMicros > ReservationRequest.MAX_TIMEOUT_MICROS : !fitsReservation(catchUpNanos))
                 && !hasReachedSkipLimit) {
-            return new ReservationRequest(ownerId, 0, false, 0);
+            return createEmptyRequest();
         }
         return new ReservationRequest(
                 ownerId,

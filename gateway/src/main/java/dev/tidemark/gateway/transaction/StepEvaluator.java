@@ -290,7 +290,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
                         latest.topology(),
                         latest.outcomeHorizon()),
                 false);
-        replacement.liveTransaction.requireUnchanged(collectStatementReads());
+        replacement.liveTransaction.requireUnchanged(collectStatementReads(ReadSet.createCopyTarget()));
         replacement.liveTransaction.inheritStreamedReads(liveTransaction);
         replacement.dependencies = dependencies;
         replacement.catalogReads = catalogReads;
@@ -305,9 +305,9 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         return replacement;
     }
 
-    /** Returns the reads of the statements, and those that cover the keys that the stage inserts. */
-    ReadSet collectStatementReads() {
-        ReadSet reads = liveTransaction.collectStatementReads();
+    /** Adds the reads of the statements, and those that cover the keys that the stage inserts, to {@code reads}, and returns that. */
+    ReadSet collectStatementReads(ReadSet reads) {
+        liveTransaction.collectStatementReads(reads);
         if (stage instanceof Stage current) {
             reads.addAll(current.getNewKeyReads());
         }

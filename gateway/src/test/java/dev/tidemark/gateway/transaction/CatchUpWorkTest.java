@@ -237,6 +237,22 @@ class CatchUpWorkTest {
         }
     }
 
+    @Test
+    void batchWithoutConflictCommitsWithoutReadingChanges() {
+        Fixture.runScript(1, 100, fixture -> {
+            SimulatedClient batch = fixture.createClient("batch");
+            Transaction transaction = batch.runInteractively(UPSERT.replace("#", formatKeys(2, 2, 200)));
+            checkCommit(fixture.createClient("writer").executeWrite("INSERT INTO events VALUES (3, 3, 0)"));
+            int initialKeyCount = fixture.cluster.getChangeKeyCount();
+
+            checkCommit(batch.commitInteractively(transaction));
+
+            assertThat(fixture.cluster.getChangeKeyCount())
+                    .as("keys in reads of changes")
+                    .isEqualTo(initialKeyCount);
+        });
+    }
+
     /** Each batch reads {@code notes} by an index that is not unique, and inserts keys of it that no other reads. */
     @Test
     void concurrentBatchesWithReadsOfAnIndexDoNotRetry() {
