@@ -74,6 +74,11 @@ public final class ChunkCursor {
         return diff;
     }
 
+    /** Returns the row as it was staged, without decoding it. */
+    Row copyEncodedRow() {
+        return Row.wrapEncoded(Arrays.copyOfRange(chunk, rowOffset, rowOffset + rowLength));
+    }
+
     /** Returns the row with the columns of the table's definition. */
     Row copyFullRow() {
         return table.decodeRow(Arrays.copyOfRange(chunk, rowOffset, rowOffset + rowLength));

@@ -2,15 +2,15 @@ package dev.tidemark.worker.table;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import dev.tidemark.commit.format.LogFormat;
 import dev.tidemark.commit.format.RowChange;
 import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.core.ByteReader;
 import dev.tidemark.core.ByteWriter;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.Multiset;
 import dev.tidemark.core.Row;
+import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.AdditiveRows;
+import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -297,26 +298,67 @@ public final class StoredTable implements DeltaTarget {
      * {@code invalidSumListener}, and the changes leave the same rows as the sorted chunks would.
      */
     public List<RowChange> sumChunks(List<Bytes> chunks, Runnable invalidSumListener) {
-        Multiset<Row> updates = new Multiset<>();
-        chunks.forEach(chunk -> LogFormat.readUpdates(chunk, updates::add));
-        int keyWidth = definition.primaryKey().size();
-        List<RowChange> additions = new ArrayList<>();
-        Map<Bytes, RowChange> changes = new TreeMap<>();
-        updates.forEach((row, diff) -> {
-            Bytes key = definition.encodePrimaryKey(row);
-            if (isAdditive()) {
-                additions.add(new RowChange(key, null, AdditiveRows.multiply(row, diff, keyWidth)));
-            } else {
-                if (Math.abs(diff) != 1) {
-                    invalidSumListener.run();
-                }
-                changes.merge(
-                        key,
-                        diff < 0 ? new RowChange(key, row, null) : new RowChange(key, null, row),
-                        (first, second) -> pairChanges(first, second, invalidSumListener));
+        List<KeyedUpdate> updates = new ArrayList<>();
+        ByteWriter writer = new ByteWriter(24);
+        for (ChunkCursor cursor = new ChunkCursor(this, chunks); cursor.next(); writer.reset()) {
+            cursor.writePrimaryKey(writer);
+            updates.add(new KeyedUpdate(
+                    Bytes.wrap(writer.toByteArray()), new Update(cursor.copyEncodedRow(), cursor.getDiff())));
+        }
+        updates.sort(Comparator.comparing(KeyedUpdate::key));
+        List<RowChange> changes = new ArrayList<>(updates.size());
+        for (int startIndex = 0, endIndex = 0; startIndex < updates.size(); startIndex = endIndex) {
+            Bytes key = updates.get(startIndex).key();
+            while (endIndex < updates.size() && updates.get(endIndex).key().equals(key)) {
+                endIndex++;
             }
-        });
-        return isAdditive() ? additions : List.copyOf(changes.values());
+            addKeyChanges(
+                    key,
+                    sumUpdates(Lists.transform(updates.subList(startIndex, endIndex), KeyedUpdate::update)),
+                    changes,
+                    invalidSumListener);
+        }
+        return changes;
+    }
+
+    private record KeyedUpdate(Bytes key, Update update) {}
+
+    /** Most keys have one update, or a retraction and an insertion, which need no hash table. */
+    private static List<Update> sumUpdates(List<Update> updates) {
+        return updates.size() == 1
+                        || (updates.size() == 2
+                                && !updates.getFirst()
+                                        .row()
+                                        .equals(updates.getLast().row()))
+                ? updates
+                : Cursors.consolidate(updates);
+    }
+
+    /** Adds what {@code sums}, which have distinct rows, do to {@code key}. */
+    private void addKeyChanges(Bytes key, List<Update> sums, List<RowChange> changes, Runnable invalidSumListener) {
+        RowChange paired = null;
+        for (Update sum : sums) {
+            if (sum.diff() == 0) {
+                continue;
+            }
+            if (isAdditive()) {
+                changes.add(new RowChange(
+                        key,
+                        null,
+                        AdditiveRows.multiply(
+                                sum.row(), sum.diff(), definition.primaryKey().size())));
+                continue;
+            }
+            if (Math.abs(sum.diff()) != 1) {
+                invalidSumListener.run();
+            }
+            RowChange change =
+                    sum.diff() < 0 ? new RowChange(key, sum.row(), null) : new RowChange(key, null, sum.row());
+            paired = paired == null ? change : pairChanges(paired, change, invalidSumListener);
+        }
+        if (paired != null) {
+            changes.add(paired);
+        }
     }
 
     /** The history has one position per key and timestamp, so repeated additions to a key must become one. */
