@@ -89,7 +89,16 @@ class DataflowPropertyTest {
 
     @Test
     void resultDependsOnlyOnRowsThatWereRead() {
-        checkSeeds(generator -> generator.generatePlan(3), scenario -> {
+        checkReadSets(generator -> generator.generatePlan(3));
+    }
+
+    @Test
+    void parallelResultDependsOnlyOnRowsThatWereRead() {
+        checkReadSets(PlanGenerator::generateParallelPlan);
+    }
+
+    private static void checkReadSets(Function<PlanGenerator, Plan> planSource) {
+        checkSeeds(planSource, scenario -> {
             FakeDatabase database = scenario.database;
             try (Dataflow live = scenario.compiled.start(database, DataflowPlan.Mode.LIVE)) {
                 Map<Row, Long> rows = addUpdates(new HashMap<>(), live.hydrate(database.getTimestamp()));
