@@ -47,9 +47,6 @@ class CatchUpWorkTest {
             "UPDATE events SET status = 1 FROM # WHERE code = k",
             "DELETE FROM events WHERE id IN (SELECT k FROM #)",
             "WITH gone AS (DELETE FROM events USING # WHERE id = k RETURNING id) INSERT INTO notes SELECT id, NULL FROM gone",
-            "UPDATE events SET status = 1 WHERE id %% 2 = 0",
-            "DELETE FROM events WHERE id > 0 AND code %% 2 = 0",
-            "INSERT INTO notes SELECT max(id), NULL FROM events WHERE id %% 2 = 0 GROUP BY id %% 4",
             "MERGE INTO events USING # ON id = k WHEN MATCHED THEN UPDATE SET status = 1 WHEN NOT MATCHED THEN INSERT VALUES (k, k, 1)");
 
     /** A simulated cluster of the latest version. Its table has the first {@code storedCount} even keys. */
@@ -93,6 +90,27 @@ class CatchUpWorkTest {
     void workDoesNotGrowWithChangesOfOtherKeys(String write) {
         for (int keyCount : KEY_COUNTS) {
             checkWork(write, keyCount, keyCount / 2, 1_500);
+        }
+    }
+
+    /** The other changes are staged, so the sequencer cannot apply the filter to them, and a small write makes a second attempt. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE events SET status = 1 WHERE id % 2 = 0",
+                "DELETE FROM events WHERE id > 0 AND code % 2 = 0",
+                "INSERT INTO notes SELECT max(id), NULL FROM events WHERE id % 2 = 0 GROUP BY id % 4"
+            })
+    void scanDoesNotCatchUpOnRowsThatItsFilterRejects(String write) {
+        for (int rowCount : new int[] {8, 32, 33, 65}) {
+            CommitReport.Statistics work = measureWork(write, rowCount, 0, 500);
+
+            assertThat(work.countConflictingUpdates())
+                    .as("updates caught up beside %d rows", rowCount)
+                    .isZero();
+            assertThat(work.attemptCount())
+                    .as("attempts beside %d rows", rowCount)
+                    .isLessThanOrEqualTo(2);
         }
     }
 
