@@ -63,10 +63,14 @@ class DataflowPropertyTest {
     }
 
     private static void assertAdvancingEqualsRecomputation(Scenario scenario) {
+        assertAdvancingEqualsRecomputation(scenario, STEP_COUNT);
+    }
+
+    private static void assertAdvancingEqualsRecomputation(Scenario scenario, int stepCount) {
         FakeDatabase database = scenario.database;
         try (Dataflow live = scenario.compiled.start(database, DataflowPlan.Mode.LIVE)) {
             Map<Row, Long> rows = addUpdates(new HashMap<>(), live.hydrate(database.getTimestamp()));
-            for (int step = 0; step < STEP_COUNT; step++) {
+            for (int step = 0; step < stepCount; step++) {
                 Result result = new Result(rows, addErrors(Map.of(), live));
                 assertThat(result).isEqualTo(scenario.evaluateOnce());
                 assertMatchesDefinition(result, scenario);
@@ -85,6 +89,15 @@ class DataflowPropertyTest {
     @Test
     void joinsWithChangingThresholdsEqualRecomputation() {
         checkSeeds(PlanGenerator::generateThresholdPlan, DataflowPropertyTest::assertAdvancingEqualsRecomputation);
+    }
+
+    /** Past the limit on keys, the right input is resumed by keys. A stale row shows only after several changes of different rows. */
+    @Test
+    void joinsWithComputedInputsEqualRecomputation() {
+        checkSeeds(
+                SEED_COUNT / 5,
+                PlanGenerator::generateComputedInputPlan,
+                scenario -> assertAdvancingEqualsRecomputation(scenario, 40));
     }
 
     @Test
@@ -158,7 +171,11 @@ class DataflowPropertyTest {
     }
 
     private static void checkSeeds(Function<PlanGenerator, Plan> planSource, Consumer<Scenario> check) {
-        for (long seed = 0; seed < SEED_COUNT; seed++) {
+        checkSeeds(SEED_COUNT, planSource, check);
+    }
+
+    private static void checkSeeds(int seedCount, Function<PlanGenerator, Plan> planSource, Consumer<Scenario> check) {
+        for (long seed = 0; seed < seedCount; seed++) {
             Scenario scenario = new Scenario(seed, planSource);
             try {
                 check.accept(scenario);

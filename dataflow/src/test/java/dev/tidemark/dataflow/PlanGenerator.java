@@ -200,6 +200,29 @@ public final class PlanGenerator {
                 plan, List.of(operands.get(), random.nextInt(4) == 0 ? generateExpression(8) : operands.get()));
     }
 
+    /** Returns a join of few rows with an indexed join, which has a threshold, or with an aggregate by key. */
+    Plan generateComputedInputPlan() {
+        Plan indexed = TestPlans.createScan(TestPlans.INDEXED);
+        Plan right = random.nextInt(4) == 0
+                ? new Plan.Aggregate(
+                        indexed, List.of(createColumn(1)), List.of(TestPlans.createCall("count", createColumn(2))))
+                : new Plan.Project(
+                        new Plan.Join(
+                                Plan.JoinKind.INNER,
+                                indexed,
+                                indexed,
+                                List.of(new Plan.JoinKey(1, 0, false)),
+                                new Expression.Comparison(ComparisonOperator.LESS, createColumn(2), createColumn(7))),
+                        List.of(createColumn(0), createColumn(2)));
+        Plan left = TestPlans.createEqualityScan(TestPlans.UNINDEXED, 0, List.of(0L, 1L, 2L));
+        return TestPlans.createJoin(
+                choose(List.of(Plan.JoinKind.INNER, Plan.JoinKind.LEFT, Plan.JoinKind.SEMI, Plan.JoinKind.ANTI)),
+                left,
+                1,
+                right,
+                0);
+    }
+
     private Plan generateValues() {
         return new Plan.Values(
                 generateList(random.nextInt(4), () -> generateList(4, () -> createConstant(generateValue()))),
