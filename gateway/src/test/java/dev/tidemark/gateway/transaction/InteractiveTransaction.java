@@ -89,6 +89,11 @@ final class InteractiveTransaction {
         return hasAttemptedWrite;
     }
 
+    /** Returns whether it has neither a write that is not rolled back nor a lock, so that it may take effect at its snapshot. */
+    boolean isReadOnly() {
+        return writeCount == 0 && lockTimestamps.isEmpty();
+    }
+
     /** Returns, by account id, a timestamp at which the transaction had got its lock. */
     Map<Long, Long> getLockTimestamps() {
         return lockTimestamps;

@@ -272,7 +272,13 @@ final class SimulatedClient {
             if (!statements.hasAttemptedWrite()) {
                 return null;
             }
-            SqlError error = commit(transaction, operations, List.of(), history.getLatestTimestamp(), cancellation);
+            SqlError error = commit(
+                    transaction,
+                    operations,
+                    List.of(),
+                    history.getLatestTimestamp(),
+                    cancellation,
+                    statements.isReadOnly());
             if (error == null) {
                 history.recordLocks(statements.getLockTimestamps(), history.getLastCommitTimestamp());
             }
@@ -376,6 +382,17 @@ final class SimulatedClient {
             List<PipelineStep> steps,
             long startTimestamp,
             Cancellation cancellation) {
+        return commit(transaction, operations, steps, startTimestamp, cancellation, false);
+    }
+
+    /** With {@code isReadOnly}, the commit may succeed without a timestamp. The caller has then recorded the reads at the snapshot. */
+    private SqlError commit(
+            Transaction transaction,
+            List<Operation> operations,
+            List<PipelineStep> steps,
+            long startTimestamp,
+            Cancellation cancellation,
+            boolean isReadOnly) {
         TransactionId lastId =
                 steps.isEmpty() ? createId(false) : steps.getLast().transactionId();
         CommitReport report;
@@ -383,6 +400,9 @@ final class SimulatedClient {
             report = PipelineStep.commitSteps(transaction, steps, lastId, cancellation);
         } catch (SqlException e) {
             report = CommitReport.createFailed(e.getError(), List.of());
+        }
+        if (isReadOnly && report.equals(CommitReport.EMPTY)) {
+            return null;
         }
         List<List<Row>> results =
                 report.results().stream().map(SimulatedClient::collectRows).toList();
