@@ -184,6 +184,8 @@ final class CommitRound {
         if (prepareEarlyAttempt()) {
             return null;
         }
+        // A failure in the catch-up after an attempt is final: that pass has left the later statements behind.
+        hasCaughtUp |= hasAttempted && liveTransaction.getError() != null;
         long checkedTimestamp = liveTransaction.getTimestamp();
         if (hasCaughtUp && liveTransaction.isStaged()) {
             evaluator.openStage().prepareCommit(true);
