@@ -216,7 +216,9 @@ final class PipelineOracle {
                 case "TM001" -> isCommittedBefore(transaction.id, transaction.endTimestamp);
                 case "TM002" -> mayDifferFromCommit(transaction);
                 case "TM004" ->
-                    transaction.id == null || requestCommits.containsKey(transaction.id.replaceAll("/\\d+$", ""));
+                    transaction.id == null
+                            || requestCommits.containsKey(transaction.id.replaceAll("/\\d+$", ""))
+                            || followsCommitWithoutId(transaction, entry);
                 default -> true;
             };
             assertThat(isJustified)
@@ -224,6 +226,16 @@ final class PipelineOracle {
                             + describeSubmitters(requestCommits.get(transaction.id)))
                     .isTrue();
         }
+    }
+
+    /** The pipeline of {@code entry} has committed before it set its request id, which would not prevent a retry from repeating that. */
+    private boolean followsCommitWithoutId(ModelTransaction transaction, Entry entry) {
+        return transaction.session.getExchanges().stream()
+                .anyMatch(exchange -> exchange.endTimestamp == transaction.endTimestamp
+                        && exchange.isConflictAfterCommit()
+                        && exchange.commands.contains(entry.command())
+                        && !requestCommits.containsValue(
+                                exchange.notices.getFirst().timestamp()));
     }
 
     /** A submission that has sent the same writes as the committed one so far, and got no error that it did not get, is no other request. */
