@@ -152,3 +152,8 @@ These concern the work before release 0.6.0. One machine has neither the cores f
 3. Are 400,000 upserted rows/s with random keys sustained, and what limits them?
 
 The smallest cluster that holds those rows and that load has 3 log replicas, 12 workers that are also gateways, and 3 generators.
+
+## Seventh run: questions
+
+1. With the changes that followed the sixth run, does the peak day meet its goals for five minutes, and does a worker still fall 0.5 s behind? That needs the layout of the fifth run.
+2. Are the view build, the upserts, the grouped maximum and the validation now within their goals? The 18 machines of the sixth run answer that, so the other 30 are held only for the peak day.
