@@ -68,3 +68,19 @@ On separate machines, 400,000 upserted rows/s were sustained before the early at
 2. **A right input without an index, a view, or an aggregate over a join** still resumes on all rows past the join's limit.
 3. **A staged commit has no hashes** for computed keys, for other prefixes of an index, or for rows that workers evaluate, unless they were read by primary key. Readers by such keys get a mismatch and one cheap catch-up. Workers could return the hashes with each page.
 4. **A query with a join that a scan drives,** in a transaction that writes, tracks all rows of the joined table once one of its rows has changed.
+
+In the order in which it should be done:
+
+1. **A write whose join is driven by a scan of a table,** such as an upsert from a staging table ([K785](bug-k785-scanned-join-catches-up-on-all-rows.md)), restarts in `ParallelJoinNode` after 1,024 to 16,384 rows. It then catches up on all changes of the joined table, and its helpers may read that table whole. Let the helpers add their look-up keys to a `KeySummary` of the resumed scan.
+2. **A right input that is more than a filtered scan,** such as an aggregate by key or another join, still resumes on all keys past the join's limit. One without an index is still read whole.
+3. **A staged commit has no hashes** for indexes that are not unique, for computed keys, or for rows that workers evaluate, unless they were read by primary key. Readers by such keys get a mismatch and one cheap catch-up. Workers could return the hashes with each page.
+4. **Past 2^20 keys** a statement counts as a range again. Several ranges, or hashes for each partition that workers check, would remove that limit.
+5. **A query in a transaction that writes** tracks all rows once one of its keys has changed, because it resumes without state.
+6. **A foreign key whose columns are in another order than their index** copies its keys for each catch-up.
+7. Nothing bounds the number of statements that catch up at once, and none of this has run on separate machines or at 400,000 rows/s.
+
+## Comparing keys only in the recent layers
+
+On separate machines, batches of upserts spent 0.5 to 0.9 cores of each worker in `DifferenceReader`, which looked each key up twice in all layers, although almost none had changed.
+It now first asks the layers that end after the earlier timestamp. That does not apply to an index, whose entry outlives changes of its row, or across a range deletion, which writes no version;
+`ReplicaModelTest` fails without the second exception. On one node with two cores, the look-up threads took 9.5, 9.9 and 7.7 µs for each upserted row, against 14.4, 12.3 and 13.5 before. The third build had other changes too.

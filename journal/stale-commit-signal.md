@@ -27,3 +27,9 @@ It can miss a single one: where a checkpoint falls between the two writes on all
 
 On a build with the planted bug `skipped-catch-up`, `run freight`, `run history`, `run micro` and `run dispatch` each reported `stale_commit` and exited with status 1.
 `run large`, `run capacity` and `compare` end with the same check, but were not run on that build. `StaleCommitTest` commits an invalid stage on a real node, and checks each report and the fixture's failure.
+
+## Small stages
+
+The cost above was meant for a sweep. On separate machines, 28 staged batches a second made it 1.9 to 2.9 cores of each worker: each partition looked for up to 16,384 earlier writes in a stage of about 500 rows.
+The check now visits the stage's own changes, and looks a row up only if a layer of the last second has its key. Only a stage with more than 16,384 changes in the partition still visits the earlier writes.
+`RecentVersionsTest` counts the visited changes, and `InvalidChangeTest` has a stale commit on each side of that size.
