@@ -20,21 +20,23 @@ A reclaimed lease counts as a lost one at the commit, so the lock history remain
 |---|---|
 | With a join, a subquery, `FOR KEY SHARE` or an earlier write of its table | The planner makes a second plan of the whole statement, restricted to the locked keys, and COMMIT validates that. It reads by key. A filter on lock ids would have made each partition scan its whole queue |
 | After another statement | It moves the snapshot first, so no committed job counts as skipped (K855). If an earlier result has changed, the 40001 comes before the job runs |
-| Below its LIMIT | It also says that no other row exists. COMMIT validates that only if the transaction inserts into the claimed table, or writes without having claimed any row (K856) |
+| Below its LIMIT | It also says that no other row exists. COMMIT validates that if the transaction writes (K856, K930) |
 
 A block that has written and locked nothing is serializable at its snapshot, so it commits also if its validation fails (K581).
 
 The history checker excuses one more kind of omitted row: one that was added by a commit which no client had received when the claim was sent.
 
-**What remains.** A consumer whose claim is below its LIMIT, and which adds a job to the same queue, gets 40001 if another job has arrived. That cannot be told from two sessions that each add the rows that they found missing,
+**What remains.** A consumer whose claim is below its LIMIT, or has none, gets 40001 if it writes and another job has arrived. That cannot be told from a write that depends on the absence of that job,
 so serializability wins. A statement with several clauses that skip rows, or one beside a large open cursor, is validated whole. A transaction with over 16,384 locks reclaims none.
 
 **Failed attempt.** The first version exempted every such query. A tester of the fix, a model, showed that a claim at an old snapshot then omitted a committed job (K855), and that two
 empty claims could both insert the missing row (K856).
+The second version validated a claim below its LIMIT only if the transaction inserted into the queue or had claimed nothing, which allowed write skew (K930). It also lost an update (K931).
 
 **Cost.** Locking clauses wait for 1.5 s after each change of leader, even with `NOWAIT` or a shorter `lock_timeout`. Other statements do not. A claim with a join runs its restricted plan too, and one after another statement takes a request to the leader and a catch-up.
 
 **Tests.** `LockSimulationTest.locksOutlastAChangeOfLeader`, with the planted bug `row-lock-granted-during-recovery`; `LockingClauseTest.lockOutlastsAnOrderlyStopOfTheLeader` and
 `commitValidatesOnlyTheRowsThatAClaimHasReturned`, which replaces a test that expected the 40001, with `pollFindsAJobAfterAnEmptyClaim`, `claimAfterAStatementSeesTheJobsThatHaveCommittedSince` and `validationOfAClaimWithAJoinDoesNotScanTheQueue`; and `HistoryCheckerTest.claimMayOmitOnlyARowThatArrivedAfterItWasSent`.
+`KnownTransactionIssuesTest.consumerBelowItsLimitCommitsAfterAnotherJobHasArrived` shows what remains.
 
 **Other changed tests.** `LockFailoverTest` expected a surviving gateway to lose its locks with the leader; it now pauses that gateway after the change, and keeps its assertions. `LockSimulationTest` waited for one lease before it required free rows, and failed for one seed; it now first waits for the longest delay of a request, which can start a lease. It now also accepts a COMMIT without a timestamp, if the transaction holds no row.

@@ -140,13 +140,6 @@ public final class ReferenceRules {
         return deletes || updates ? new Footprint(child, false, deletes, updates ? key.columns() : List.of()) : null;
     }
 
-    /** Returns whether {@code write} may add a row to {@code table}, which is one of those that it changes. */
-    public static boolean mayInsert(StatementPlan.Write write, TableDefinition table) {
-        return write.parts().stream().anyMatch(part -> part.tableId() == table.id())
-                || (write.tableId() == table.id()
-                        && describeWrite(table, write.source()).inserts());
-    }
-
     /** Whatever the plan does not evidently exclude counts as possible. */
     private static Footprint describeWrite(TableDefinition table, Plan source) {
         List<Integer> allColumns =

@@ -47,7 +47,7 @@ public final class OutcomeReplay {
     /** Whether the further statements are known to be rolled back with their block. */
     private boolean isRollbackExpected;
 
-    /** The outputs whose statements now have other column names. */
+    /** The outputs whose statements now have other column names, or none. */
     private final Set<StatementOutput> renamedOutputs = Sets.newIdentityHashSet();
 
     /** The index of the next output. */
@@ -315,7 +315,7 @@ public final class OutcomeReplay {
         answeredEarlierWrites.add(expectedEarlierWrites.remove());
         unorderedWrites.remove(earlier);
         boolean mayBeCommitted = takeUndoneWrite(earlier.digest()) == null && isNextOutput(statement, planned);
-        StatementOutput output = replayWriteOfOtherBlock(earlier, planned);
+        StatementOutput output = replayWriteOfOtherBlock(earlier, statement, planned);
         if (mayBeCommitted) {
             answeredIndexes.removeLast();
             if (!isRollbackExpected && outcome.outputs().get(outputIndex).rowCount() != output.rowCount()) {
@@ -333,7 +333,7 @@ public final class OutcomeReplay {
         OutcomeSignature.UndoneWrite undone =
                 undoneIndex == undoneWrites.size() ? null : takeUndoneWrite(resolveDigest(statement));
         if (undone != null) {
-            return replayUndoneWrite(undone, planned);
+            return replayUndoneWrite(undone, statement, planned);
         }
         return isNextOutput(statement, planned) && !continuesUndoneWrites(statement)
                 ? takeOutput(outputIndex, statement, planned)
@@ -368,17 +368,18 @@ public final class OutcomeReplay {
         if (index < 0) {
             throw createMismatch();
         }
-        return replayWriteOfOtherBlock(unorderedWrites.remove(index), planned);
+        return replayWriteOfOtherBlock(unorderedWrites.remove(index), statement, planned);
     }
 
-    private StatementOutput replayWriteOfOtherBlock(OutcomeSignature.UndoneWrite undone, LiveStatement planned) {
-        if (undone.rowCount() > 0 && planned.returnsRows()) {
+    private StatementOutput replayWriteOfOtherBlock(
+            OutcomeSignature.UndoneWrite undone, Statement statement, LiveStatement planned) {
+        if (undone.rowCount() > 0 && (planned.returnsRows() || hasLostColumns(statement, planned))) {
             // TM001 would tell the client that the later transactions of its pipeline are committed too.
             throw OutcomeErrors.createRestSkipped(OutcomeErrors.createResultsUnavailable(
                             outcome, "the result rows of a block that was rolled back before it are not retained"))
                     .toException();
         }
-        return replayUndoneWrite(undone, planned);
+        return replayUndoneWrite(undone, statement, planned);
     }
 
     private boolean isRecordedAt(int index, Statement statement, LiveStatement planned) {
@@ -460,7 +461,8 @@ public final class OutcomeReplay {
         return null;
     }
 
-    private StatementOutput replayUndoneWrite(OutcomeSignature.UndoneWrite undone, LiveStatement planned) {
+    private StatementOutput replayUndoneWrite(
+            OutcomeSignature.UndoneWrite undone, Statement statement, LiveStatement planned) {
         if (undone.errorState() != null) {
             SqlError error = SqlError.of(
                     undone.errorState(),
@@ -469,7 +471,16 @@ public final class OutcomeReplay {
                     .toException();
         }
         answeredIndexes.add(-1);
-        return new StatementOutput(undone.rowCount(), List.of(), false, getResultTypeHash(planned));
+        StatementOutput output = new StatementOutput(undone.rowCount(), List.of(), false, getResultTypeHash(planned));
+        if (undone.rowCount() > 0 && hasLostColumns(statement, planned)) {
+            renamedOutputs.add(output);
+        }
+        return output;
+    }
+
+    /** Returns whether {@code statement} has result columns that {@code planned} lacks, because planning has failed. */
+    private static boolean hasLostColumns(Statement statement, LiveStatement planned) {
+        return planned.getPlan() == null && statement.digest().hasResultColumns();
     }
 
     private static boolean hasSameColumns(LiveStatement planned, StatementOutput output) {

@@ -14,6 +14,7 @@ import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.TransactionStart;
 import dev.tidemark.sql.catalog.ResultColumn;
 import dev.tidemark.sql.statement.Action;
+import dev.tidemark.sql.syntax.DataStatement;
 import dev.tidemark.sql.syntax.StatementKind;
 import dev.tidemark.sql.value.EnumValues;
 import java.nio.charset.StandardCharsets;
@@ -139,6 +140,22 @@ final class StatementDigests {
             @Override
             public boolean mayExpandColumns() {
                 return isQuery() || portal.getStatement().getVisibleText().contains("*");
+            }
+
+            @Override
+            public boolean hasResultColumns() {
+                return switch (portal.getPlan().parsed().node()) {
+                    case DataStatement.Select _ -> true;
+                    case DataStatement.Insert insert ->
+                        !insert.target().returning().isEmpty();
+                    case DataStatement.Update update ->
+                        !update.target().returning().isEmpty();
+                    case DataStatement.Delete delete ->
+                        !delete.target().returning().isEmpty();
+                    case DataStatement.Merge merge ->
+                        !merge.target().returning().isEmpty();
+                    default -> hashColumnNames() != 0;
+                };
             }
 
             @Override

@@ -109,6 +109,11 @@ public record Statement(
             return false;
         }
 
+        /** Returns whether the text has a select list or a RETURNING clause for its result, also if it no longer has a plan. */
+        default boolean hasResultColumns() {
+            return false;
+        }
+
         /** Returns a hash of the names of the result columns in the last plan, or 0 if there are none. */
         default long hashColumnNames() {
             return 0;

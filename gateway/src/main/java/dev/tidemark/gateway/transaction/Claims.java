@@ -1,37 +1,30 @@
 package dev.tidemark.gateway.transaction;
 
-import dev.tidemark.commit.change.ExecutablePlan;
+import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ReceivedResult;
-import dev.tidemark.commit.reference.ReferenceRules;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.RowLockIds;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.plan.Plans;
-import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.statement.LockPlan;
 import dev.tidemark.sql.syntax.LockingClause;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Decides what the commit validates of the queries with SKIP LOCKED of one transaction. Such a <em>claim</em> runs at a snapshot from during
  * the query, so a row that a later commit adds to its candidates counts as skipped. For the transaction's thread only.
  *
- * <p>The returned rows are always validated. A claim below its LIMIT also says that no further row exists, and two transactions that act on
- * that could both add the missing row. So that is validated too if the transaction inserts into the claimed table, or writes without having claimed any row.
+ * <p>The returned rows are always validated. A claim below its LIMIT also says that no further row exists. Any write can depend on that,
+ * so that is validated too unless the transaction writes nothing.
  */
 final class Claims {
     /** Each further claim below its LIMIT is validated whole. */
@@ -41,7 +34,6 @@ final class Claims {
     private final TransactionSnapshot snapshot;
     private final SnapshotQueries queries;
     private final List<PartialClaim> partialClaims = new ArrayList<>(0);
-    private boolean hasClaimedRow;
 
     /** A claim below its LIMIT. {@code readIndex} is that of the first step that it does not see. */
     private record PartialClaim(
@@ -79,7 +71,7 @@ final class Claims {
             return;
         }
         int readIndex = snapshot.findReadIndex(query);
-        if (plans.size() > 1 || !dependsOnlyOnLockedRows(query, lock, liveTransaction)) {
+        if (plans.size() > 1 || !dependsOnlyOnLockedRows(lock, liveTransaction)) {
             if (lock.claim() == null
                     || rows.candidates().stream().anyMatch(row -> row.lockIds().contains(RowLockIds.NONE))) {
                 return;
@@ -98,39 +90,28 @@ final class Claims {
                     readIndex);
         }
         queries.markClaim(query);
-        hasClaimedRow |= !rows.candidates().isEmpty();
         if (isPartial) {
             partialClaims.add(new PartialClaim(planner, query.context(), readIndex, rows));
         }
     }
 
-    /** Returns whether the locks of {@code query}, whose rows the commit requires unchanged, cover its result. */
-    private static boolean dependsOnlyOnLockedRows(Statement query, LockPlan lock, LiveTransaction liveTransaction) {
-        List<Plan> reads = new ArrayList<>();
-        Plans.visitNodes(
-                query.planner().apply(liveTransaction.getCatalog()).getPlan().source(), node -> {
-                    if (node instanceof Plan.Scan || node instanceof Plan.ViewScan) {
-                        reads.add(node);
-                    }
-                });
+    /** Returns whether the rows of {@code lock}, which the commit requires unchanged, determine the result of its query. */
+    private static boolean dependsOnlyOnLockedRows(LockPlan lock, LiveTransaction liveTransaction) {
         LockPlan.Target target = lock.targets().getFirst();
         // An earlier write of the table may give its rows other values at the commit.
         return lock.targets().size() == 1
                 && target.mode() != LockingClause.Mode.KEY_SHARE
-                && reads.size() == 1
-                && streamPlans(liveTransaction)
+                && lock.claim() != null
+                && lock.claim().hasOnlyLockedScan()
+                && liveTransaction.getStatements().stream()
+                        .map(LiveStatement::getPlan)
+                        .filter(Objects::nonNull)
                         .flatMap(plan -> plan.listWrittenTables().stream())
                         .noneMatch(table -> table.id() == target.tableId());
     }
 
-    private static Stream<ExecutablePlan> streamPlans(LiveTransaction liveTransaction) {
-        return liveTransaction.getStatements().stream()
-                .map(LiveStatement::getPlan)
-                .filter(Objects::nonNull);
-    }
-
     /**
-     * Precedes the commit, which also runs {@code pendingStatements}. Makes it validate the claims below their LIMIT that its writes can depend on.
+     * Precedes the commit, which also runs {@code pendingStatements}. If the transaction writes, makes it validate the claims below their LIMIT.
      *
      * @throws SqlException 40001 if the snapshot has moved since such a claim, and has other rows for it
      */
@@ -138,37 +119,13 @@ final class Claims {
         if (partialClaims.isEmpty() || snapshot.getPhase() != TransactionSnapshot.Phase.OPEN) {
             return;
         }
-        StepEvaluator evaluator = snapshot.openAnsweredEvaluator();
-        Catalog catalog = evaluator.getLiveTransaction().getCatalog();
-        Set<ExecutablePlan> writes =
-                new HashSet<>(streamPlans(evaluator.getLiveTransaction()).toList());
-        boolean hasWrite = snapshot.getSteps().getWriteCount() > 0 || state.findCatalogBuilder() != null;
-        for (Statement statement : pendingStatements) {
-            hasWrite |= !statement.digest().isQuery();
-            if (SnapshotQueries.tryPlan(statement, catalog) instanceof ExecutablePlan plan) {
-                writes.add(plan);
-            }
+        if (snapshot.getSteps().getWriteCount() > 0
+                || state.findCatalogBuilder() != null
+                || Iterables.any(
+                        pendingStatements, statement -> !statement.digest().isQuery())) {
+            StepEvaluator evaluator = snapshot.openAnsweredEvaluator();
+            partialClaims.forEach(claim -> validateCandidates(evaluator, claim));
         }
-        Set<Integer> insertedTableIds = collectInsertedTableIds(writes);
-        for (PartialClaim claim : partialClaims) {
-            if ((hasWrite && !hasClaimedRow)
-                    || claim.rows().targets().stream()
-                            .anyMatch(target -> insertedTableIds.contains(target.tableId()))) {
-                validateCandidates(evaluator, claim);
-            }
-        }
-    }
-
-    private static Set<Integer> collectInsertedTableIds(Set<ExecutablePlan> plans) {
-        Set<Integer> tableIds = new HashSet<>();
-        for (ExecutablePlan plan : plans) {
-            for (TableDefinition table : plan.listWrittenTables()) {
-                if (plan.getPlan() instanceof StatementPlan.Write write && ReferenceRules.mayInsert(write, table)) {
-                    tableIds.add(table.id());
-                }
-            }
-        }
-        return tableIds;
     }
 
     private void validateCandidates(StepEvaluator evaluator, PartialClaim claim) {

@@ -46,8 +46,9 @@ public record LockPlan(
      * The whole statement, restricted to the rows that it has locked, so that it reads no other row of a queue.
      *
      * @param keyParameterIndex the first of the hidden parameters that hold an array of the locked values for each column of a candidate
+     * @param hasOnlyLockedScan whether the statement, before optimization, scans one table once, and locks the rows of that scan
      */
-    public record Claim(StatementPlan.Query query, int keyParameterIndex) {}
+    public record Claim(StatementPlan.Query query, int keyParameterIndex, boolean hasOnlyLockedScan) {}
 
     /** A table whose rows are locked. {@code keyColumns} are the positions of its primary key in a candidate. */
     public record Target(

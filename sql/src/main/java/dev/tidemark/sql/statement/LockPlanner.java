@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the locking clauses of a bound statement, and refuses those whose rows are not rows of tables. */
 final class LockPlanner {
@@ -54,19 +55,37 @@ final class LockPlanner {
         LockPlan.Claim claim = new LockPlan.Claim(
                 queryPlanner.apply(
                         new BoundQuery(restricted, query.names(), query.outputs(), query.order(), query.origins())),
-                keyParameterIndex);
+                keyParameterIndex,
+                hasOnlyLockedScan(lock));
         return locks.stream()
                 .map(other -> other.equals(lock) ? lock.withClaim(claim) : other)
                 .toList();
     }
 
-    /** If {@code node} is the condition with which {@code lock} omits the skipped rows of a table, adds one that selects its locked keys. */
-    private static Expression restrictToKeys(Expression node, LockPlan lock, int keyParameterIndex) {
-        if (!(node instanceof Expression.Not(Expression.AnyComparison comparison)
+    /** The statement lacks the scan and the condition of {@code lock} if they are in an unused WITH query. */
+    private boolean hasOnlyLockedScan(LockPlan lock) {
+        List<Relation> nodes = new ArrayList<>();
+        Relations.visitNodes(statement, nodes::add);
+        return nodes.stream().filter(Relation.Scan.class::isInstance).count() == 1
+                && nodes.stream()
+                        .flatMap(node -> Relations.listOwnExpressions(node).stream())
+                        .anyMatch(expression -> findLockId(expression, lock) != null);
+    }
+
+    /** If {@code node} is the condition with which {@code lock} omits the skipped rows of a table, returns the lock id that it tests. */
+    private static Expression.@Nullable Call findLockId(Expression node, LockPlan lock) {
+        return node instanceof Expression.Not(Expression.AnyComparison comparison)
                         && comparison.left() instanceof Expression.Call lockId
-                        && comparison.array() instanceof Expression.Parameter skippedIds)
-                || skippedIds.index() != lock.parameterIndex()
-                || !RowLockIds.isCall(lockId)) {
+                        && comparison.array() instanceof Expression.Parameter skippedIds
+                        && skippedIds.index() == lock.parameterIndex()
+                        && RowLockIds.isCall(lockId)
+                ? lockId
+                : null;
+    }
+
+    /** If {@link #findLockId} accepts {@code node}, adds a condition that selects the locked keys of its table. */
+    private static Expression restrictToKeys(Expression node, LockPlan lock, int keyParameterIndex) {
+        if (!(findLockId(node, lock) instanceof Expression.Call lockId)) {
             return node;
         }
         List<LockPlan.Target> targets = lock.targets().stream()

@@ -102,7 +102,7 @@ class KnownTransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    void consumerThatAddsAJobCommitsAfterAnotherHasArrived() throws Exception {
+    void consumerBelowItsLimitCommitsAfterAnotherJobHasArrived() throws Exception {
         executeAll(
                 client,
                 "CREATE TABLE jobs (id int PRIMARY KEY)",
@@ -111,8 +111,7 @@ class KnownTransactionIssuesTest extends KnownIssueFixture {
                 "SELECT id FROM jobs ORDER BY id LIMIT 5 FOR UPDATE SKIP LOCKED");
         executeAll(otherClient, "INSERT INTO jobs VALUES (2)");
 
-        String sqlState =
-                executeForSqlState(client, "DELETE FROM jobs WHERE id = 1", "INSERT INTO jobs VALUES (3)", "COMMIT");
+        String sqlState = executeForSqlState(client, "DELETE FROM jobs WHERE id = 1", "COMMIT");
 
         expectFailure("K536", () -> assertThat(sqlState).isEqualTo(SUCCESS));
     }

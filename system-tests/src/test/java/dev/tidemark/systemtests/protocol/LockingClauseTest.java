@@ -209,12 +209,16 @@ class LockingClauseTest extends ProtocolFixture {
             SELECT id FROM t WHERE v = 7 FOR UPDATE; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 7) | true
             SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 7) | true
             SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 8) | false
-            SELECT id FROM t ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED; DELETE FROM t WHERE id = 0; INSERT INTO claims VALUES (0) | INSERT INTO t VALUES (-1, 0) | false
-            SELECT id FROM t FOR UPDATE SKIP LOCKED; UPDATE t SET v = 1 WHERE id = 0 | INSERT INTO t VALUES (-1, 0) | false
+            SELECT id FROM t ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED; DELETE FROM t WHERE id = 0; INSERT INTO claims VALUES (0) | INSERT INTO t VALUES (-1, 0) | true
+            SELECT id FROM t FOR UPDATE SKIP LOCKED; UPDATE t SET v = 1 WHERE id = 0 | INSERT INTO t VALUES (-1, 0) | true
+            SELECT id FROM t FOR UPDATE SKIP LOCKED                     | INSERT INTO t VALUES (-1, 0)      | false
+            SELECT id FROM t WHERE v = 0 FOR UPDATE SKIP LOCKED; DELETE FROM t WHERE id = 0 | INSERT INTO t VALUES (-1, 8) | false
+            SELECT id FROM t ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED; DELETE FROM t WHERE id = 0 | INSERT INTO t VALUES (-1, 0) | false
+            SELECT id FROM t ORDER BY id OFFSET 3 LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (3, 0) | true
             SELECT id FROM t ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED; INSERT INTO t VALUES (3, 0) | INSERT INTO t VALUES (-1, 0) | true
             SELECT id FROM t ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED; INSERT INTO t VALUES (3, 0) | INSERT INTO claims VALUES (0) | false
             SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO t VALUES (3, 0) | INSERT INTO t VALUES (-1, 0) | false
-            SELECT FROM t WHERE v = 7 FOR UPDATE SKIP LOCKED; SELECT FROM t LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 7) | false
+            SELECT FROM t WHERE v = 7 FOR UPDATE SKIP LOCKED; SELECT FROM t LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 7) | true
             DELETE FROM t WHERE id = 0; SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
             SELECT v FROM t ORDER BY id LIMIT 1 FOR KEY SHARE SKIP LOCKED | INSERT INTO t VALUES (-1, 0)    | false
             SELECT id FROM t WHERE id NOT IN (TABLE claims) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
@@ -240,6 +244,47 @@ class LockingClauseTest extends ProtocolFixture {
     }
 
     @Test
+    void consumerCannotCloseABatchThatHasReceivedAJob() {
+        observer.runQuery("INSERT INTO claims VALUES (1)");
+        client.runQuery(BEGIN + "SELECT id FROM t FOR UPDATE SKIP LOCKED");
+        observer.runQuery("INSERT INTO t SELECT 3, 0 FROM claims");
+        assertThat(client.runQuery("DELETE FROM t WHERE id < 3; DELETE FROM claims; COMMIT"))
+                .endsWith(ABORTED);
+    }
+
+    @Test
+    void onlyOneOfTwoConsumersActsOnAnEmptyClaim() {
+        String claims = BEGIN + "SELECT id FROM keyless LIMIT 1 FOR UPDATE SKIP LOCKED;"
+                + "SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED";
+        try (WireClient otherClient = connect(1)) {
+            assertThat(client.runQuery(claims)).endsWith("C(SELECT 1) C(SELECT 0) Z(T)");
+            assertThat(otherClient.runQuery(claims)).endsWith("C(SELECT 1) C(SELECT 0) Z(T)");
+            assertThat(client.runQuery("UPDATE t SET v = 7 WHERE id = 1; COMMIT"))
+                    .endsWith(COMMITTED);
+            assertThat(otherClient.runQuery("UPDATE t SET v = 7 WHERE id = 2; COMMIT"))
+                    .endsWith(ABORTED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT v FROM t LEFT JOIN (%s) job ON job.id = t.id WHERE t.id = 2",
+                "SELECT v FROM (SELECT v, (%s) FROM t WHERE id = 2) s",
+                "SELECT v FROM t WHERE id = 2 AND (true OR EXISTS (%s))",
+                "WITH job AS (%s) SELECT v FROM t WHERE id = 2"
+            })
+    void queryIsValidatedIfThePlannerRemovesItsClaim(String format) {
+        for (String queue : List.of("wide", "t")) {
+            String claim = "SELECT id FROM " + queue + " ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+            assertThat(client.runQuery(BEGIN + format.formatted(claim))).endsWith("C(SELECT 1) Z(T)");
+            observer.runQuery("UPDATE t SET v = v + 100 WHERE id = 2");
+            assertThat(client.runQuery("UPDATE t SET v = 6 WHERE id = 2; COMMIT"))
+                    .endsWith(ABORTED);
+        }
+    }
+
+    @Test
     void claimAfterAStatementSeesTheJobsThatHaveCommittedSince() {
         client.runQuery(BEGIN + "TABLE claims");
         observer.runQuery(formatInsert(-1));
@@ -249,7 +294,8 @@ class LockingClauseTest extends ProtocolFixture {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            DELETE FROM t WHERE id = 3                                                  | C(COMMIT) Z(I)
+            TABLE claims                                                                | C(COMMIT) Z(I)
+            DELETE FROM t WHERE id = 3                                                  | E(40001)
             INSERT INTO t VALUES (4, 7)                                                 | E(40001)
             SAVEPOINT s; INSERT INTO t SELECT 4, 7 FROM t WHERE id = 3; RELEASE s       | E(40001)
             WITH added AS (INSERT INTO t VALUES (4, 7)) DELETE FROM claims              | E(40001)

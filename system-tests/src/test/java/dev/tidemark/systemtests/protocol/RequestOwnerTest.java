@@ -77,6 +77,22 @@ class RequestOwnerTest extends ProtocolFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"%s RETURNING v", "WITH changed AS (%s RETURNING v) SELECT v FROM changed"})
+    void undoneWriteDoesNotOmitItsRowsAfterRevoke(String format) {
+        client.runQuery("GRANT SELECT, UPDATE ON t TO surveyor");
+        String undoneWrite = begin + "SAVEPOINT a;" + format.formatted(INCREMENT);
+        String ending = "ROLLBACK TO a;" + INCREMENT + "; COMMIT";
+        try (WireClient session = connectAs("surveyor")) {
+            assertThat(session.runQuery(undoneWrite)).contains("D(1)");
+            assertThat(session.runQuery(ending)).endsWith("C(COMMIT) Z(I)");
+            client.runQuery("REVOKE UPDATE ON t FROM surveyor");
+            assertThat(session.runQuery(undoneWrite)).endsWith("E(TM001) Z(E)");
+            assertThat(session.runQuery(ending)).endsWith("C(UPDATE 1) C(COMMIT) Z(I)");
+        }
+        assertThat(readTable()).isEqualTo("0=1");
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {"SELECT generate_series(1, 2)", "SET ROLE south; SELECT count(*) FROM exports WHERE id < 0"})
     void queryMayPrecedeTheRoleOfTheWrites(String query) {
