@@ -5,6 +5,7 @@ import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.DataSource;
 import dev.tidemark.dataflow.source.ReadSpec;
 import dev.tidemark.dataflow.source.UpdateCursor;
+import dev.tidemark.sql.catalog.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
 
@@ -63,6 +64,11 @@ final class AffectedStatements implements LiveStatement.ChangeListener, AutoClos
     public void addUpdate(LiveStatement statement, TableUpdate update) {
         subscriptions.markSubscribers(update.tableId(), update.row());
         listener.addUpdate(statement, update);
+    }
+
+    @Override
+    public void addRowUpdate(LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff) {
+        listener.addRowUpdate(statement, table, oldRow, newRow, diff);
     }
 
     @Override

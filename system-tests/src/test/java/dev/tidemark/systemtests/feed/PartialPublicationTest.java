@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A publication of only some operations selects among those of each statement, and a stream of all operations beside it is unaffected. */
@@ -115,6 +116,30 @@ class PartialPublicationTest {
                             "I N9:new", "U K1:null N-1:busy!", "U N2:busy!", "U N3:open!", "U N9:new!");
             consumer.finishStream();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            id = 10                | U K1:null N10:closed
+            id = 10 + length(note) | U K1:null N16:closed
+            id = 7 - length(note)  | U N1:closed
+            id = length(note) - 3  | U K1:null N3:closed
+            """)
+    void correctedKeyChangeSendsOnlyItsLastEvaluation(String assignment, String expectedChange)
+            throws SQLException {
+        createDocks("PRIMARY KEY", 1, 0);
+        executeAll(writer, "BEGIN", "UPDATE docks SET " + assignment + " WHERE id = 1");
+        try (Connection other = DriverManager.getConnection(url)) {
+            executeAll(other, "UPDATE docks SET note = 'closed'");
+        }
+        executeAll(writer, "COMMIT", "INSERT INTO docks VALUES (7, 'new')");
+
+        try (FeedConsumer consumer = new FeedConsumer(url, "upserts", "upserts")) {
+            consumer.readTransaction();
+            assertThat(formatChanges(consumer.readTransaction())).containsExactly(expectedChange);
+            consumer.finishStream();
+        }
+        assertThat(readChanges("reloads")).containsExactly("I N7:new");
     }
 
     @ParameterizedTest
