@@ -120,13 +120,12 @@ class PartialPublicationTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            id = 10                | U K1:null N10:closed
-            id = 10 + length(note) | U K1:null N16:closed
-            id = 7 - length(note)  | U N1:closed
-            id = length(note) - 3  | U K1:null N3:closed
+            id = 10                              | U K1:null N10:closed
+            id = 10 + length(note)               | U K1:null N16:closed
+            id = 7 - length(note), note = 'full' | U N1:full
+            id = length(note) - 3                | U K1:null N3:closed
             """)
-    void correctedKeyChangeSendsOnlyItsLastEvaluation(String assignment, String expectedChange)
-            throws SQLException {
+    void correctedKeyChangeSendsOnlyItsLastEvaluation(String assignment, String expectedChange) throws SQLException {
         createDocks("PRIMARY KEY", 1, 0);
         executeAll(writer, "BEGIN", "UPDATE docks SET " + assignment + " WHERE id = 1");
         try (Connection other = DriverManager.getConnection(url)) {

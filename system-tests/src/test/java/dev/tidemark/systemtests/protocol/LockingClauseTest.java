@@ -248,8 +248,9 @@ class LockingClauseTest extends ProtocolFixture {
         observer.runQuery("INSERT INTO claims VALUES (1)");
         client.runQuery(BEGIN + "SELECT id FROM t FOR UPDATE SKIP LOCKED");
         observer.runQuery("INSERT INTO t SELECT 3, 0 FROM claims");
-        assertThat(client.runQuery("DELETE FROM t WHERE id < 3; DELETE FROM claims; COMMIT"))
-                .endsWith(ABORTED);
+        assertThat(client.runQuery("DELETE FROM t WHERE id < 3; DELETE FROM claims"))
+                .endsWith("Z(T)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo(ABORTED);
     }
 
     @Test
@@ -257,12 +258,12 @@ class LockingClauseTest extends ProtocolFixture {
         String claims = BEGIN + "SELECT id FROM keyless LIMIT 1 FOR UPDATE SKIP LOCKED;"
                 + "SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED";
         try (WireClient otherClient = connect(1)) {
-            assertThat(client.runQuery(claims)).endsWith("C(SELECT 1) C(SELECT 0) Z(T)");
-            assertThat(otherClient.runQuery(claims)).endsWith("C(SELECT 1) C(SELECT 0) Z(T)");
-            assertThat(client.runQuery("UPDATE t SET v = 7 WHERE id = 1; COMMIT"))
-                    .endsWith(COMMITTED);
-            assertThat(otherClient.runQuery("UPDATE t SET v = 7 WHERE id = 2; COMMIT"))
-                    .endsWith(ABORTED);
+            assertThat(client.runQuery(claims)).endsWith("C(SELECT 1) T C(SELECT 0) Z(T)");
+            assertThat(otherClient.runQuery(claims)).endsWith("C(SELECT 1) T C(SELECT 0) Z(T)");
+            assertThat(client.runQuery("UPDATE t SET v = 7 WHERE id = 1")).endsWith("Z(T)");
+            assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
+            assertThat(otherClient.runQuery("UPDATE t SET v = 7 WHERE id = 2")).endsWith("Z(T)");
+            assertThat(otherClient.runQuery("COMMIT")).isEqualTo(ABORTED);
         }
     }
 
@@ -279,8 +280,8 @@ class LockingClauseTest extends ProtocolFixture {
             String claim = "SELECT id FROM " + queue + " ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
             assertThat(client.runQuery(BEGIN + format.formatted(claim))).endsWith("C(SELECT 1) Z(T)");
             observer.runQuery("UPDATE t SET v = v + 100 WHERE id = 2");
-            assertThat(client.runQuery("UPDATE t SET v = 6 WHERE id = 2; COMMIT"))
-                    .endsWith(ABORTED);
+            assertThat(client.runQuery("UPDATE t SET v = 6 WHERE id = 2")).endsWith("Z(T)");
+            assertThat(client.runQuery("COMMIT")).isEqualTo(ABORTED);
         }
     }
 
