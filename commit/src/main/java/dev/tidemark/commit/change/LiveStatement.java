@@ -580,12 +580,29 @@ public final class LiveStatement implements AutoCloseable {
 
     /** Observes the growth of a change set. */
     interface ChangeListener {
-        ChangeListener NONE = _ -> {};
+        ChangeListener NONE = createForResultRows(_ -> {});
 
-        default void addUpdate(LiveStatement statement, TableUpdate update) {}
+        /** Returns a listener that ignores the updates, and passes each result row to {@code counter}. */
+        static ChangeListener createForResultRows(Consumer<Row> counter) {
+            return new ChangeListener() {
+                @Override
+                public void addUpdate(LiveStatement statement, TableUpdate update) {}
+
+                @Override
+                public void addRowUpdate(
+                        LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff) {}
+
+                @Override
+                public void countResultRow(Row row) {
+                    counter.accept(row);
+                }
+            };
+        }
+
+        void addUpdate(LiveStatement statement, TableUpdate update);
 
         /** Follows the calls of {@link #addUpdate} for one updated row. */
-        default void addRowUpdate(LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff) {}
+        void addRowUpdate(LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff);
 
         void countResultRow(Row row);
     }

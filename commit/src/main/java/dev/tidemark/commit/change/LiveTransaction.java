@@ -183,7 +183,9 @@ public final class LiveTransaction implements AutoCloseable {
         SizeBudget resultBudget = host.getLimits().createQueryBudget();
         query.setSource(createSource(source, overlay));
         query.enableDigest();
-        if (!source.tryCarryingQuery(query, () -> query.hydrate(timestamp, host, resultBudget::addOrThrow))) {
+        LiveStatement.ChangeListener listener =
+                LiveStatement.ChangeListener.createForResultRows(resultBudget::addOrThrow);
+        if (!source.tryCarryingQuery(query, () -> query.hydrate(timestamp, host, listener))) {
             return null;
         }
         finishStatement(query);

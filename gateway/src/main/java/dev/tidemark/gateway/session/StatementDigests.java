@@ -61,108 +61,116 @@ final class StatementDigests {
             Portal portal,
             @Nullable CopyInput input,
             RequestQueries.@Nullable Execution execution) {
-        Submitter submitter = resources.getSubmitter();
-        Set<Integer> querySubmitterHashes =
-                resources.settings().getRequestScope().getQuerySubmitterHashes();
-        return new Statement.Digest() {
-            @Override
-            public long getAsLong() {
-                return computeDigest(submitter, portal, input == null ? null : input.getDataHash());
-            }
+        return new PortalDigest(resources, start, portal, input, execution);
+    }
 
-            @Override
-            public long hashText() {
-                return computeTextDigest(submitter, portal.getStatement().getTextHash());
-            }
+    private static final class PortalDigest implements Statement.Digest {
+        private final Submitter submitter;
+        private final Set<Integer> querySubmitterHashes;
+        private final TransactionStart start;
+        private final Portal portal;
+        private final @Nullable CopyInput input;
+        private final RequestQueries.@Nullable Execution execution;
 
-            @Override
-            public int hashSubmitter() {
-                return submitter.computeHash();
-            }
+        PortalDigest(
+                SessionResources resources,
+                TransactionStart start,
+                Portal portal,
+                @Nullable CopyInput input,
+                RequestQueries.@Nullable Execution execution) {
+            submitter = resources.getSubmitter();
+            querySubmitterHashes = resources.settings().getRequestScope().getQuerySubmitterHashes();
+            this.start = start;
+            this.portal = portal;
+            this.input = input;
+            this.execution = execution;
+        }
 
-            @Override
-            public Set<Integer> getQuerySubmitterHashes() {
-                return querySubmitterHashes;
-            }
+        @Override
+        public long getAsLong() {
+            return computeDigest(submitter, portal, input == null ? null : input.getDataHash());
+        }
 
-            @Override
-            public RequestQueries.@Nullable Execution findExecution() {
-                return execution;
-            }
+        @Override
+        public long hashText() {
+            return computeTextDigest(submitter, portal.getStatement().getTextHash());
+        }
 
-            @Override
-            public long getRoleMask() {
-                return submitter.computeRoleMask();
-            }
+        @Override
+        public int hashSubmitter() {
+            return submitter.computeHash();
+        }
 
-            @Override
-            public TransactionStart getTransactionStart() {
-                return start;
-            }
+        @Override
+        public Set<Integer> getQuerySubmitterHashes() {
+            return querySubmitterHashes;
+        }
 
-            @Override
-            public String getText() {
-                return portal.getStatement().getVisibleText();
-            }
+        @Override
+        public RequestQueries.@Nullable Execution findExecution() {
+            return execution;
+        }
 
-            @Override
-            public long getRetainedBytes() {
-                return portal.getStatement().getRetainedBytes();
-            }
+        @Override
+        public long getRoleMask() {
+            return submitter.computeRoleMask();
+        }
 
-            @Override
-            public long getInputBytes() {
-                return Math.max(
-                        getText().length(), input == null ? portal.getInputBytes() : input.getPrefetchedBytes());
-            }
+        @Override
+        public TransactionStart getTransactionStart() {
+            return start;
+        }
 
-            @Override
-            public boolean isQuery() {
-                return portal.getPlan().getKind() == StatementKind.QUERY;
-            }
+        @Override
+        public String getText() {
+            return portal.getStatement().getVisibleText();
+        }
 
-            @Override
-            public boolean callsSystemFunction() {
-                return portal.getPlan().planned().callsSystemFunction()
-                        && portal.getPlan().executables().stream().noneMatch(ExecutablePlan::readsTables);
-            }
+        @Override
+        public long getRetainedBytes() {
+            return portal.getStatement().getRetainedBytes();
+        }
 
-            @Override
-            public boolean looksUpNames() {
-                return portal.getPlan().planned().looksUpNames();
-            }
+        @Override
+        public long getInputBytes() {
+            return Math.max(getText().length(), input == null ? portal.getInputBytes() : input.getPrefetchedBytes());
+        }
 
-            @Override
-            public List<Integer> listInferredOids() {
-                return portal.getStatement().listInferredOids();
-            }
+        @Override
+        public boolean isQuery() {
+            return portal.getPlan().getKind() == StatementKind.QUERY;
+        }
 
-            @Override
-            public boolean mayExpandColumns() {
-                return isQuery() || portal.getStatement().getVisibleText().contains("*");
-            }
+        @Override
+        public boolean callsSystemFunction() {
+            return portal.getPlan().planned().callsSystemFunction()
+                    && portal.getPlan().executables().stream().noneMatch(ExecutablePlan::readsTables);
+        }
 
-            @Override
-            public boolean hasResultColumns() {
-                return switch (portal.getPlan().parsed().node()) {
-                    case DataStatement.Select _ -> true;
-                    case DataStatement.Insert insert ->
-                        !insert.target().returning().isEmpty();
-                    case DataStatement.Update update ->
-                        !update.target().returning().isEmpty();
-                    case DataStatement.Delete delete ->
-                        !delete.target().returning().isEmpty();
-                    case DataStatement.Merge merge ->
-                        !merge.target().returning().isEmpty();
-                    default -> hashColumnNames() != 0;
-                };
-            }
+        @Override
+        public boolean looksUpNames() {
+            return portal.getPlan().planned().looksUpNames();
+        }
 
-            @Override
-            public long hashColumnNames() {
-                return hashNames(portal.getPlan());
-            }
-        };
+        @Override
+        public List<Integer> listInferredOids() {
+            return portal.getStatement().listInferredOids();
+        }
+
+        @Override
+        public boolean mayExpandColumns() {
+            return isQuery() || portal.getStatement().getVisibleText().contains("*");
+        }
+
+        @Override
+        public boolean hasResultColumns() {
+            return StatementDigests.hasResultColumns(portal.getPlan());
+        }
+
+        @Override
+        public long hashColumnNames() {
+            return hashNames(portal.getPlan());
+        }
     }
 
     static long computeTextDigest(Submitter submitter, HashCode textHash) {
@@ -186,6 +194,17 @@ final class StatementDigests {
             writer.writeBytes(dataHash.asBytes());
         }
         return hashBytes(writer) ^ submitter.computeRoleMask();
+    }
+
+    private static boolean hasResultColumns(CompiledStatement statement) {
+        return switch (statement.parsed().node()) {
+            case DataStatement.Select _ -> true;
+            case DataStatement.Insert insert -> !insert.target().returning().isEmpty();
+            case DataStatement.Update update -> !update.target().returning().isEmpty();
+            case DataStatement.Delete delete -> !delete.target().returning().isEmpty();
+            case DataStatement.Merge merge -> !merge.target().returning().isEmpty();
+            default -> hashNames(statement) != 0;
+        };
     }
 
     private static long hashNames(CompiledStatement statement) {
