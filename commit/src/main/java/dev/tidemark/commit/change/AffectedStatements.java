@@ -15,9 +15,9 @@ import java.util.List;
  * <p>Advancing a statement over no changes leaves it as it is, and shows which reads of changes it makes. Until one of those has a change,
  * committed or by an earlier statement, every catch-up would repeat just that.
  */
-final class AffectedStatements implements LiveStatement.ChangeListener, AutoCloseable {
+final class AffectedStatements implements ChangeListener, AutoCloseable {
     private final List<LiveStatement> statements;
-    private final LiveStatement.ChangeListener listener;
+    private final ChangeListener listener;
     private final TransactionHost host;
     private final ChangeSubscriptions subscriptions;
 
@@ -25,7 +25,7 @@ final class AffectedStatements implements LiveStatement.ChangeListener, AutoClos
     private final BitSet subscribedIndexes = new BitSet();
 
     /** While it is in use, {@code statements} may only advance. {@code listener} receives what they pass to this object. */
-    AffectedStatements(List<LiveStatement> statements, LiveStatement.ChangeListener listener, TransactionHost host) {
+    AffectedStatements(List<LiveStatement> statements, ChangeListener listener, TransactionHost host) {
         this.statements = statements;
         this.listener = listener;
         this.host = host;

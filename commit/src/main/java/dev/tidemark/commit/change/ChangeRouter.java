@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The stage holds exactly the updates of the statements that are neither discarded nor removed, also after an exception: every
  * method passes all of its updates to the stage before it waits for anything.
  */
-final class ChangeRouter implements LiveStatement.ChangeListener {
+final class ChangeRouter implements ChangeListener {
     /** An update, its key, and its entries in the change set, the overlay and the working set. */
     private static final int UPDATE_BYTES = 160;
 

@@ -577,33 +577,4 @@ public final class LiveStatement implements AutoCloseable {
     private @Nullable ResultDigest getDigest() {
         return hasher == null ? null : hasher.computeDigest(getRowCount());
     }
-
-    /** Observes the growth of a change set. */
-    interface ChangeListener {
-        ChangeListener NONE = createForResultRows(_ -> {});
-
-        /** Returns a listener that ignores the updates, and passes each result row to {@code counter}. */
-        static ChangeListener createForResultRows(Consumer<Row> counter) {
-            return new ChangeListener() {
-                @Override
-                public void addUpdate(LiveStatement statement, TableUpdate update) {}
-
-                @Override
-                public void addRowUpdate(
-                        LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff) {}
-
-                @Override
-                public void countResultRow(Row row) {
-                    counter.accept(row);
-                }
-            };
-        }
-
-        void addUpdate(LiveStatement statement, TableUpdate update);
-
-        /** Follows the calls of {@link #addUpdate} for one updated row. */
-        void addRowUpdate(LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff);
-
-        void countResultRow(Row row);
-    }
 }

@@ -183,8 +183,7 @@ public final class LiveTransaction implements AutoCloseable {
         SizeBudget resultBudget = host.getLimits().createQueryBudget();
         query.setSource(createSource(source, overlay));
         query.enableDigest();
-        LiveStatement.ChangeListener listener =
-                LiveStatement.ChangeListener.createForResultRows(resultBudget::addOrThrow);
+        ChangeListener listener = ChangeListener.createForResultRows(resultBudget::addOrThrow);
         if (!source.tryCarryingQuery(query, () -> query.hydrate(timestamp, host, listener))) {
             return null;
         }

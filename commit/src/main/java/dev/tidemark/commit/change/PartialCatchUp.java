@@ -72,7 +72,7 @@ final class PartialCatchUp {
 
     /** Catches up the statement at {@code index}, which is the next one of {@code pass}. */
     Resolution advanceStatement(
-            PartialPass pass, int index, DataSource committed, long timestamp, LiveStatement.ChangeListener listener) {
+            PartialPass pass, int index, DataSource committed, long timestamp, ChangeListener listener) {
         host.getCancellation().throwIfCancelled();
         LiveStatement statement = statements.get(index);
         int knownCount = statement.getUpdates().size();

@@ -124,7 +124,7 @@ public final class StreamedQuery {
             statement.setSource(source);
             if (needsDigest()) {
                 statement.setReceived(received);
-                statement.hydrate(timestamp, host, LiveStatement.ChangeListener.NONE);
+                statement.hydrate(timestamp, host, ChangeListener.NONE);
                 return statement.givesReceivedResult(statement.findDataflowError());
             }
             // A resumed dataflow yields only the changes of the rows and errors, so the expected result is empty.
@@ -132,7 +132,7 @@ public final class StreamedQuery {
             statement.resume(previousTimestamp, host);
         }
         statement.setSource(source);
-        statement.advanceTimestamp(previousTimestamp, timestamp, LiveStatement.ChangeListener.NONE);
+        statement.advanceTimestamp(previousTimestamp, timestamp, ChangeListener.NONE);
         if (!needsDigest() && !hasReturnedRows && received != null && received.error() instanceof SqlError error) {
             hasRetractedError = statement.countError(error) < 0;
             if (!hasRetractedError) {
