@@ -12,4 +12,4 @@
 
 **Cost.** More of K536 stays open: a consumer that does not fill its LIMIT gets 40001 if a job arrives before its COMMIT, as in 0.5.0. It also reads its candidates twice more at the commit.
 
-**Tests.** `LockingClauseTest.consumerCannotCloseABatchThatHasReceivedAJob` and `onlyOneOfTwoConsumersActsOnAnEmptyClaim`. Three rows of `commitValidatesOnlyTheRowsThatAClaimHasReturned` and one of `pollFindsAJobAfterAnEmptyClaim` expected the commit, and now expect 40001.
+**Tests.** `ClaimSerializabilityTest.consumerCannotCloseABatchThatHasReceivedAJob` and `onlyOneOfTwoConsumersActsOnAnEmptyClaim`. Three rows of `LockingClauseTest.commitValidatesOnlyTheRowsThatAClaimHasReturned` and one of `pollFindsAJobAfterAnEmptyClaim` expected the commit, and now expect 40001.

@@ -10,4 +10,4 @@
 
 **Cost.** A query whose other scans the optimizer removes now runs its restricted plan too.
 
-**Test.** `LockingClauseTest.queryIsValidatedIfThePlannerRemovesItsClaim`.
+**Test.** `ClaimSerializabilityTest.queryIsValidatedIfThePlannerRemovesItsClaim`.

@@ -244,48 +244,6 @@ class LockingClauseTest extends ProtocolFixture {
     }
 
     @Test
-    void consumerCannotCloseABatchThatHasReceivedAJob() {
-        observer.runQuery("INSERT INTO claims VALUES (1)");
-        client.runQuery(BEGIN + "SELECT id FROM t FOR UPDATE SKIP LOCKED");
-        observer.runQuery("INSERT INTO t SELECT 3, 0 FROM claims");
-        assertThat(client.runQuery("DELETE FROM t WHERE id < 3; DELETE FROM claims"))
-                .endsWith("Z(T)");
-        assertThat(client.runQuery("COMMIT")).isEqualTo(ABORTED);
-    }
-
-    @Test
-    void onlyOneOfTwoConsumersActsOnAnEmptyClaim() {
-        String claims = BEGIN + "SELECT id FROM keyless LIMIT 1 FOR UPDATE SKIP LOCKED;"
-                + "SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED";
-        try (WireClient otherClient = connect(1)) {
-            assertThat(client.runQuery(claims)).endsWith("C(SELECT 1) T C(SELECT 0) Z(T)");
-            assertThat(otherClient.runQuery(claims)).endsWith("C(SELECT 1) T C(SELECT 0) Z(T)");
-            assertThat(client.runQuery("UPDATE t SET v = 7 WHERE id = 1")).endsWith("Z(T)");
-            assertThat(client.runQuery("COMMIT")).isEqualTo(COMMITTED);
-            assertThat(otherClient.runQuery("UPDATE t SET v = 7 WHERE id = 2")).endsWith("Z(T)");
-            assertThat(otherClient.runQuery("COMMIT")).isEqualTo(ABORTED);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT v FROM t LEFT JOIN (%s) job ON job.id = t.id WHERE t.id = 2",
-                "SELECT v FROM (SELECT v, (%s) FROM t WHERE id = 2) s",
-                "SELECT v FROM t WHERE id = 2 AND (true OR EXISTS (%s))",
-                "WITH job AS (%s) SELECT v FROM t WHERE id = 2"
-            })
-    void queryIsValidatedIfThePlannerRemovesItsClaim(String format) {
-        for (String queue : List.of("wide", "t")) {
-            String claim = "SELECT id FROM " + queue + " ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
-            assertThat(client.runQuery(BEGIN + format.formatted(claim))).endsWith("C(SELECT 1) Z(T)");
-            observer.runQuery("UPDATE t SET v = v + 100 WHERE id = 2");
-            assertThat(client.runQuery("UPDATE t SET v = 6 WHERE id = 2")).endsWith("Z(T)");
-            assertThat(client.runQuery("COMMIT")).isEqualTo(ABORTED);
-        }
-    }
-
-    @Test
     void claimAfterAStatementSeesTheJobsThatHaveCommittedSince() {
         client.runQuery(BEGIN + "TABLE claims");
         observer.runQuery(formatInsert(-1));
