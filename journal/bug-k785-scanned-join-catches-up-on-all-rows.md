@@ -1,10 +1,10 @@
 # K785: a join that a table scan drives caught up on every change of the joined table
 
-It was the rest of [K550](bug-k550-batch-catches-up-on-unrelated-rows.md).
+**Status:** partly fixed. It is the rest of [K550](bug-k550-batch-catches-up-on-unrelated-rows.md).
 
-**Found by** the developer who fixed that bug, a model, by reading the code. An `UPDATE ... FROM staging` of 20,000 rows caught up on all 5,000 unrelated insertions.
+**Found by** the developer who fixed that bug, a model, by reading the code. 
 
-**Cause.** `ParallelJoinNode` restarts a large write on several threads, none of which keeps its keys. The join then resumed on all rows of its right input. So did a serial join past its limit on keys, if that input was an aggregate or another join, and a query with a join once one of its rows had changed.
+**Cause.** `ParallelJoinNode` restarts a large write on several threads if both sides of its join have an index, none of which keeps its keys. The join then resumed on all rows of its right input. So did a serial join past its limit on keys, if that input was an aggregate or another join, and a query with a join once one of its rows had changed.
 
 **Fix.** `Operator.resumeByKeys` resumes an operator on no rows, and returns a `KeyTracker` that adds some. Every join reports the keys that it reads to the tracker of its right input, on whichever thread and in whichever execution it runs. This replaces the look-ups through a live scan, which served only a plain scan on one thread.
 
@@ -13,10 +13,12 @@ It was the rest of [K550](bug-k550-batch-catches-up-on-unrelated-rows.md).
 - A query that starts from keys is loaded again at its old timestamp, instead of being resumed.
 - The first attempt of a parallel join now also ends after many scanned rows. One that yields few rows, such as an anti join, had stayed on one thread.
 
+**Still open, with another cause.** The test of this bug, an `UPDATE ... FROM staging` of 20,000 of 60,000 rows, still catches up on all 5,000 unrelated insertions. It never reached `ParallelJoinNode`: by the tables' sizes, the planner scans the target and loads the staging table, so the whole target is in the read set. With 10,000 rows it looks the keys up, and catches up on none, as it did before this fix. A plain EXPLAIN shows the look-up in both cases; only EXPLAIN ANALYZE shows the plan that runs. The cost model of a write should charge a scan for its catch-ups too, which was not tried. The expected failure is `KnownCatchUpIssuesTest.joinOfAScannedTableCatchesUpOnlyOnItsKeys`.
+
 **Rejected.** Narrowing the resumed scans by whatever was read of their tables is unsafe. A view advances from changes of tables that its load never read, and a look-up can join in another order than the resumed plan, which then misses two rows that arrive together. Keying the trackers by scan misses the scans that only a snapshot uses.
 
 A resumed inner join must not cache its left rows by threshold: a look-up also returns rows of untracked keys, which would go stale.
 
 **Cost.** Each tracked key is encoded twice. A scan that joins a table of 2,000 to 260,000 distinct keys looks up the first million of its rows, where it used to read that table once.
 
-**Tests.** `CatchUpWorkTest` counts the work, and `DataflowPropertyTest` compares with an evaluation from scratch, with limits of 0 to 3 keys. The planted bugs are `keys-*.patch`.
+**Tests.** On one node, an `INSERT ... SELECT` of 20,000 joined rows caught up on 5,000 unrelated insertions before, and on none after. `CatchUpWorkTest` counts the work, and `DataflowPropertyTest` compares with an evaluation from scratch, with limits of 0 to 3 keys. The planted bugs are `keys-*.patch`.

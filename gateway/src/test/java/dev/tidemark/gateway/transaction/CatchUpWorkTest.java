@@ -36,6 +36,8 @@ class CatchUpWorkTest {
 
     private static final String UPDATE = "UPDATE events SET status = 1 FROM # WHERE id = k";
 
+    private static final String COPY_BY_JOIN =
+            "INSERT INTO notes SELECT k, id FROM indexed_# LEFT JOIN events ON id = k";
     private static final List<String> WRITES = List.of(
             UPSERT,
             UPDATE,
@@ -63,6 +65,7 @@ class CatchUpWorkTest {
                 client.executeDdl(
                         "CREATE TABLE late_notes (id bigint PRIMARY KEY, event_id bigint REFERENCES events ON DELETE CASCADE INITIALLY DEFERRED)");
                 client.executeDdl("CREATE TABLE staging (k bigint)");
+                client.executeDdl("CREATE TABLE indexed_staging (k bigint PRIMARY KEY)");
                 client.raiseVersion();
                 checkCommit(
                         client.executeWrite("INSERT INTO events SELECT k, k, 0 FROM " + formatKeys(2, 2, storedCount)));
@@ -120,7 +123,7 @@ class CatchUpWorkTest {
         checkWork(UPDATE, keyCount, 200, 2 * keyCount / 3);
     }
 
-    /** Several threads evaluate a join of more than 1,024 scanned rows. Each {@code #} stands for the table of those rows. */
+    /** Each {@code #} stands for a table of keys. {@link #COPY_BY_JOIN} restarts as a parallel join after 1,024 rows, because both inputs have an index. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -130,10 +133,13 @@ class CatchUpWorkTest {
                 "INSERT INTO events SELECT k, k, 1 FROM # WHERE NOT EXISTS (SELECT FROM events WHERE id = k)",
                 "UPDATE events e SET status = o.status FROM # JOIN events o ON o.code = k WHERE e.id = o.id",
                 "INSERT INTO notes SELECT sum(status), NULL FROM # JOIN events ON id = k",
+                COPY_BY_JOIN,
                 "MERGE INTO events USING # ON id = k WHEN MATCHED THEN UPDATE SET status = 1 WHEN NOT MATCHED THEN INSERT VALUES (k, k, 1)"
             })
     void workOfJoinWithStagingTableDoesNotGrowWithChangesOfOtherKeys(String write) {
-        for (int keyCount : write.equals(UPDATE) ? new int[] {1_000, 1_100, 4_500} : new int[] {1_100}) {
+        for (int keyCount : write.equals(UPDATE) || write.equals(COPY_BY_JOIN)
+                ? new int[] {1_000, 1_100, 4_500}
+                : new int[] {1_100}) {
             checkWork(write.replace("#", "staging"), keyCount, keyCount, 2 * keyCount);
         }
     }
@@ -401,12 +407,14 @@ class CatchUpWorkTest {
                 .isLessThanOrEqualTo(alone.scannedRowCount() + 100);
     }
 
-    /** Commits {@code sql} after the insertion of {@code changeCount} odd keys. The table {@code staging} has {@code stagedCount} even ones. */
+    /** Commits {@code sql} after the insertion of {@code changeCount} odd keys. Its staging table has {@code stagedCount} even ones. */
     private static CommitReport.Statistics measureWork(String sql, int storedCount, int stagedCount, int changeCount) {
         List<CommitReport> reports = new ArrayList<>();
         Fixture.runScript(sql.hashCode(), storedCount, fixture -> {
             SimulatedClient batch = fixture.createClient("batch");
-            checkCommit(batch.executeWrite("INSERT INTO staging SELECT k FROM " + formatKeys(2, 2, stagedCount)));
+            String stagingTable = sql.contains("indexed_staging") ? "indexed_staging" : "staging";
+            checkCommit(batch.executeWrite(
+                    "INSERT INTO " + stagingTable + " SELECT k FROM " + formatKeys(2, 2, stagedCount)));
             Transaction transaction = batch.runInteractively(sql);
             checkCommit(fixture.createClient("writer")
                     .executeWrite("INSERT INTO events SELECT k, k, 0 FROM "

@@ -1,0 +1,41 @@
+package dev.tidemark.systemtests.issues;
+
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
+import static dev.tidemark.systemtests.fixture.Queries.executeAll;
+import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Known issues in which a write catches up on changes that do not concern it. */
+class KnownCatchUpIssuesTest extends KnownIssueFixture {
+    KnownCatchUpIssuesTest() {
+        super("partitions=1");
+    }
+
+    @Test
+    void joinOfAScannedTableCatchesUpOnlyOnItsKeys() throws Exception {
+        int unrelatedCount = 5_000;
+        executeAll(
+                client,
+                "CREATE TABLE parcels (id int PRIMARY KEY, weight int)",
+                "CREATE TABLE weighings (parcel_id int, weight int)",
+                "INSERT INTO parcels SELECT 2 * n, 0 FROM generate_series(1, 60000) n",
+                "INSERT INTO weighings SELECT 2 * n, 1 FROM generate_series(1, 20000) n",
+                "BEGIN",
+                "UPDATE parcels p SET weight = w.weight FROM weighings w WHERE p.id = w.parcel_id");
+        executeAll(
+                otherClient,
+                "INSERT INTO parcels SELECT 2 * n + 1, 0 FROM generate_series(1, " + unrelatedCount + ") n",
+                "SELECT pg_stat_statements_reset()");
+
+        executeAll(client, "COMMIT");
+
+        long updateCount = readLong(client, "SELECT sum(updates_caught_up) FROM pg_stat_statements");
+        expectFailure(
+                "K785",
+                () -> assertThat(updateCount)
+                        .as("updates that COMMIT caught up on")
+                        .isLessThan(unrelatedCount / 2));
+    }
+}
