@@ -23,7 +23,7 @@
 **Wrong guess.** The first tests filled the memory with another table. That statement was released before the limit, so the published one stayed in memory, and no half was written.
 
 **Cost.** Only for tables in such a publication. A write that logs halves is logged twice, into one partition, and its gateway evaluates it instead of the workers. An UPDATE of a primary key is staged, and gets 53200
-if its old and new rows exceed the statement's memory. None of this was timed.
+if its old and new rows exceed the statement's memory and such a publication has `update` (K934). None of this was timed.
 
 **Remaining.** Within a released statement, the order ignores unique keys. A deletion and an insertion of one key within one statement are an update. A publication that is created or altered after a write has released
 its updates gets that write's net changes.

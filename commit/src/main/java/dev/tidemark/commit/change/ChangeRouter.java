@@ -269,6 +269,7 @@ final class ChangeRouter implements ChangeListener {
     public void addRowUpdate(LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff) {
         if (operations.observeRowUpdate(statement, table, oldRow, newRow, diff)) {
             startStaging();
+            operations.dropUnpublishedMoves(statement, table).forEach(half -> stageHalf(statement, half));
         }
     }
 
@@ -280,11 +281,15 @@ final class ChangeRouter implements ChangeListener {
     private void releaseUpdate(LiveStatement statement, TableUpdate update) {
         statementChanges.observeReleasedUpdate(statement, update);
         if (operations.findHalf(statement, update, complete, spilledWrites != null) instanceof Update half) {
-            stageUpdate(statement, StagedStatementChanges.createUpdate(half.row(), half.diff()));
+            stageHalf(statement, half);
         }
         if (spilledWrites != null && !complete) {
             spilledWrites.addUpdate(statement, update);
         }
+    }
+
+    private void stageHalf(LiveStatement statement, Update half) {
+        stageUpdate(statement, StagedStatementChanges.createUpdate(half.row(), half.diff()));
     }
 
     private void sendUpdates() {

@@ -46,6 +46,9 @@ final class StatementOperations {
     /** The updates that change a key. They stay in memory, because their order depends on all of them. */
     private final Map<TableWrite, Multiset<KeyMove>> movesByWrite = new HashMap<>(0);
 
+    /** The released writes that have changed a key, and keep no moves because no stream of only some operations sends updates. */
+    private final Set<TableWrite> writesWithDroppedMoves = new HashSet<>(0);
+
     /** For each statement that has released its updates. It is decided once, because a table needs all its halves or none. */
     private final Map<LiveStatement, HalfLog> logsByStatement = new IdentityHashMap<>(0);
 
@@ -58,6 +61,10 @@ final class StatementOperations {
         /** Returns the updates that remove this move from those of its statement. */
         Stream<TableUpdate> streamInverseUpdates() {
             return Stream.of(retraction.withDiff(1), addition.withDiff(-1));
+        }
+
+        long estimateBytes() {
+            return ChangeRouter.estimateBytes(retraction) + ChangeRouter.estimateBytes(addition);
         }
     }
 
@@ -82,9 +89,30 @@ final class StatementOperations {
         movesByWrite
                 .computeIfAbsent(new TableWrite(statement, table.id()), _ -> new Multiset<>())
                 .add(move, diff);
-        memory.addBytes(
-                diff * (ChangeRouter.estimateBytes(move.retraction()) + ChangeRouter.estimateBytes(move.addition())));
+        memory.addBytes(diff * move.estimateBytes());
         return true;
+    }
+
+    /** Frees the moves of the released {@code statement} in {@code table} unless a stream needs them. Returns the halves to stage, which cancel theirs. */
+    List<Update> dropUnpublishedMoves(LiveStatement statement, TableDefinition table) {
+        TableWrite write = new TableWrite(statement, table.id());
+        if (!(logsByStatement.get(statement) instanceof HalfLog log)
+                || (!writesWithDroppedMoves.contains(write)
+                        && getPublications(statement)
+                                .collectSelectedOperations(table)
+                                .contains(Operation.UPDATE))) {
+            return List.of();
+        }
+        writesWithDroppedMoves.add(write);
+        List<Update> halves = new ArrayList<>();
+        Objects.requireNonNull(movesByWrite.remove(write)).forEach((move, count) -> {
+            memory.addBytes(-count * move.estimateBytes());
+            if (log.tableIds().contains(table.id())) {
+                move.streamInverseUpdates()
+                        .forEach(update -> halves.add(createHalf(log.index(), update.withDiff(update.diff() * count))));
+            }
+        });
+        return halves;
     }
 
     /** Returns whether {@code statement} may change a key of a table whose publication omits operations. */
@@ -157,7 +185,8 @@ final class StatementOperations {
                                             .omitsOperations())
                             && (hidesOperations
                                     || tableWrites.stream()
-                                            .anyMatch(write -> !getMoves(write).isEmpty()))
+                                            .anyMatch(write -> hasDroppedMoves(write)
+                                                    || !getMoves(write).isEmpty()))
                             && tableWrites.stream().allMatch(this::isKnown)) {
                         tableIds.add(tableId);
                     }
@@ -167,11 +196,21 @@ final class StatementOperations {
 
     /** A publication that was created or altered after a write has released its updates may need those that it has not logged. */
     private boolean isKnown(TransactionChanges.Write write) {
-        return write.allChanges() != null
-                || hasHalves(write)
-                || Objects.requireNonNull(write.table()).operationsByPublication().values().stream()
-                        .noneMatch(operations -> Publication.omitsOperations(operations)
-                                && !Collections.disjoint(operations, write.operations()));
+        if (hasDroppedMoves(write) && isSelected(write, Set.of(Operation.UPDATE))) {
+            return false;
+        }
+        return write.allChanges() != null || hasHalves(write) || !isSelected(write, write.operations());
+    }
+
+    /** Returns whether a publication of only some operations has one of {@code candidates} for the table of {@code write}. */
+    private static boolean isSelected(TransactionChanges.Write write, Set<Operation> candidates) {
+        return Objects.requireNonNull(write.table()).operationsByPublication().values().stream()
+                .anyMatch(operations ->
+                        Publication.omitsOperations(operations) && !Collections.disjoint(operations, candidates));
+    }
+
+    private boolean hasDroppedMoves(TransactionChanges.Write write) {
+        return writesWithDroppedMoves.contains(new TableWrite(write.statement(), write.tableId()));
     }
 
     /**

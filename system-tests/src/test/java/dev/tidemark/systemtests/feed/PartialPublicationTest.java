@@ -1,7 +1,9 @@
 package dev.tidemark.systemtests.feed;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
@@ -167,6 +169,63 @@ class PartialPublicationTest {
                 .isEqualTo(IntStream.range(0, rowCount)
                         .mapToObj(index -> "U K%d:null N%d:open".formatted(rowCount - index, rowCount - index + 1))
                         .toList());
+    }
+
+    /** The old and new rows of 200 moves exceed the memory of a statement. MERGE logs halves, and UPDATE logs none. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE docks SET id = id + 1",
+                "MERGE INTO docks USING (SELECT 1) s ON true WHEN MATCHED THEN UPDATE SET id = id + 1"
+            })
+    void unpublishedKeyChangesDoNotStayInMemory(String write) throws SQLException {
+        createDocks("PRIMARY KEY", 3, 200);
+        executeAll(
+                writer,
+                "ALTER PUBLICATION updates SET (publish = 'delete, truncate')",
+                "ALTER PUBLICATION upserts SET (publish = 'insert')",
+                write,
+                "INSERT INTO docks VALUES (7, 'new')");
+
+        assertThat(readChanges("reloads")).containsExactly("I N7:new");
+    }
+
+    @Test
+    void transactionWithUnpublishedKeyChangesSendsOnlyItsOtherOperations() throws SQLException {
+        createDocks("PRIMARY KEY", 4, 38);
+        executeAll(
+                writer,
+                "ALTER PUBLICATION updates SET (publish = 'delete, truncate')",
+                "ALTER PUBLICATION upserts SET (publish = 'insert')",
+                "BEGIN",
+                "INSERT INTO docks VALUES (9, 'new')",
+                """
+                MERGE INTO docks USING (SELECT 1) s ON true
+                WHEN MATCHED AND id = 4 THEN DELETE
+                WHEN MATCHED THEN UPDATE SET id = CASE WHEN id < 3 THEN 3 - id ELSE id + 1000 END, note = note || id""");
+        try (Connection other = DriverManager.getConnection(url)) {
+            executeAll(other, "UPDATE docks SET note = 'busy' WHERE id < 5");
+        }
+        executeAll(writer, "COMMIT");
+
+        try (FeedConsumer consumer = new FeedConsumer(url, "reloads", "reloads")) {
+            List<FeedMessage> messages = consumer.readTransaction();
+            consumer.finishStream();
+            assertThat(formatChanges(messages)).containsExactly("I N9:new", "D K4:null");
+            assertThat(messages)
+                    .filteredOn(FeedMessage.Change.class::isInstance)
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void publishedKeyChangesDoNotStayInMemory() throws Exception {
+        createDocks("PRIMARY KEY", 3, 200);
+
+        expectFailure(
+                "K934",
+                () -> assertThatCode(() -> executeAll(writer, "UPDATE docks SET id = id + 1"))
+                        .doesNotThrowAnyException());
     }
 
     @Test
