@@ -23,6 +23,7 @@ A reclaimed lease counts as a lost one at the commit, so the lock history remain
 | Below its LIMIT | It also says that no other row exists. COMMIT validates that if the transaction writes (K856, K930) |
 
 A block that has written and locked nothing is serializable at its snapshot, so it commits also if its validation fails (K581).
+At first that included a block whose writes were rolled back to a savepoint. Its COMMIT then reported no timestamp, which the history checker refused, so such a block is validated like any write.
 
 The history checker excuses one more kind of omitted row: one that was added by a commit which no client had received when the claim was sent.
 

@@ -30,6 +30,9 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
     /** Whether the commit may find a duplicate key that already was one at the snapshot. */
     private boolean hasUncheckedKeys;
 
+    /** Stays set if the write fails or is undone: the client still expects a commit timestamp. */
+    private boolean hasAttemptedWrite;
+
     LiveWrites(TransactionState state, TransactionSnapshot snapshot, Claims claims) {
         this.claims = claims;
         this.state = state;
@@ -89,6 +92,7 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
 
     @Override
     public StatementResult bufferWrite(Statement statement, WriteOptions options) {
+        hasAttemptedWrite = true;
         try {
             state.getAdmission().admitEvaluation(List.of(statement));
             StepEvaluator evaluator = openEvaluator(options);
@@ -172,7 +176,7 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
         boolean hasEffect = transactions.size() > 1
                 || !first.statements().isEmpty()
                 || first.id() instanceof TransactionId.Request
-                || steps.getWriteCount() > 0
+                || hasAttemptedWrite
                 || state.findCatalogBuilder() != null
                 || !(state.findLocks() instanceof TransactionLocks locks)
                 || locks.holdsLock();

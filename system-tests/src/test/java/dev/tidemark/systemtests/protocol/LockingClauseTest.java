@@ -207,6 +207,7 @@ class LockingClauseTest extends ProtocolFixture {
             TABLE claims; SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
             SELECT id FROM t WHERE v = 7 FOR UPDATE                     | INSERT INTO t VALUES (-1, 7)      | false
             SELECT id FROM t WHERE v = 7 FOR UPDATE; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 7) | true
+            SELECT id FROM t WHERE v = 7 FOR UPDATE; SAVEPOINT s; INSERT INTO claims VALUES (1); ROLLBACK TO s | INSERT INTO t VALUES (-1, 7) | true
             SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 7) | true
             SELECT id FROM t WHERE v = 7 LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO claims VALUES (1) | INSERT INTO t VALUES (-1, 8) | false
             SELECT id FROM t ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED; DELETE FROM t WHERE id = 0; INSERT INTO claims VALUES (0) | INSERT INTO t VALUES (-1, 0) | true
