@@ -1,10 +1,13 @@
 package dev.tidemark.server.archive;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.Lists;
 import dev.tidemark.log.LogEntry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -82,6 +85,38 @@ class ArchiveSimulationTest {
             refusalCount += isRefused ? 1 : 0;
         }
         assertThat(refusalCount).isStrictlyBetween(0, SEED_COUNT);
+    }
+
+    /** The store answers during neither override. The first reuses its timestamps, and the second continues beyond them. */
+    @Test
+    void archiveIsRestorableOrRefusesAfterTwoOverrides() throws Exception {
+        List<Simulation> simulations = new ArrayList<>();
+        for (int seed = 0; seed < 20; seed++) {
+            Simulation simulation = new Simulation(seed);
+            simulation.writeSegments(10);
+            simulation.archivers[0] = null;
+            simulation.log.overrideLog(true);
+            simulation.log.appendEntry();
+            simulation.log.appendEntry();
+            simulation.log.advanceClock(Duration.ofSeconds(1));
+            simulation.log.overrideLog(0, false);
+            simulation.log.reportsLastDivergence = true;
+            simulation.runSingleArchiver(100);
+            simulations.add(simulation);
+        }
+
+        expectFailure(
+                "K935",
+                () -> assertThat(simulations).allSatisfy(simulation -> {
+                    if (simulation.archivers[0] != null) {
+                        SegmentChain chain = ArchiveListing.readListing(simulation.store, Simulation.LOG_ID)
+                                .ranges()
+                                .getFirst()
+                                .chain();
+                        assertThatCode(() -> Simulation.readEntries(chain, chain.getLastTimestamp()))
+                                .doesNotThrowAnyException();
+                    }
+                }));
     }
 
     @Test

@@ -35,6 +35,9 @@ final class ModelLog implements LogFeed {
     long servedMillis;
     int divergenceCount;
 
+    /** Whether a lost position gets the divergence of the last override, as from the real log if no earlier override continued beyond it. */
+    boolean reportsLastDivergence;
+
     private final Random random;
     private final long minTimestampStep;
     private long maxTimestamp;
@@ -75,7 +78,11 @@ final class ModelLog implements LogFeed {
 
     /** If {@code reusesTimestamps}, no node has told the new leader of the lost entries. */
     void overrideLog(boolean reusesTimestamps) {
-        for (int count = random.nextInt(40); count > 0 && entries.size() > 4; count--) {
+        overrideLog(random.nextInt(40), reusesTimestamps);
+    }
+
+    void overrideLog(int lostCount, boolean reusesTimestamps) {
+        for (int count = lostCount; count > 0 && entries.size() > 4; count--) {
             lastTimestamp = entries.pollLastEntry().getKey();
         }
         truncatedTimestamp = Math.min(truncatedTimestamp, lastTimestamp);
@@ -108,7 +115,8 @@ final class ModelLog implements LogFeed {
             public Batch poll(long timeoutMillis) {
                 if (!hasSurvived(position)) {
                     divergenceCount++;
-                    long survivingTimestamp = position;
+                    long survivingTimestamp =
+                            reportsLastDivergence && lostRange != null ? lostRange.afterTimestamp() : position;
                     while (!entries.containsKey(survivingTimestamp)) {
                         survivingTimestamp = allEntries.get(survivingTimestamp).previousTimestamp();
                     }
