@@ -61,6 +61,7 @@ final class CommitRound {
     /** The tail is unlikely to reach further back than this. */
     private static final long MAX_EARLY_ATTEMPT_AGE_MICROS = TimeUnit.SECONDS.toMicros(10);
 
+    private static final int MAX_UNSTAGED_MISMATCH_COUNT = 1;
     private static final int MAX_MISMATCH_COUNT = 1_000;
 
     private final TransactionServices services;
@@ -178,7 +179,7 @@ final class CommitRound {
      */
     private @Nullable CommitReport prepareLargeTransaction() {
         state.getAdmission().admitCatchUp(evaluator);
-        if (RequestBuilder.isLinear(liveTransaction)) {
+        if (RequestBuilder.isLinear(liveTransaction) || needsStageRank()) {
             liveTransaction.startStaging();
         }
         if (prepareEarlyAttempt()) {
@@ -220,6 +221,14 @@ final class CommitRound {
                 List.of(),
                 liveTransaction.getError(),
                 liveTransaction.getTimestamp());
+    }
+
+    /** Only a stage can reserve its reads against younger stages, so a transaction with large reads and few changes opens one too. */
+    private boolean needsStageRank() {
+        return mismatchCount > MAX_UNSTAGED_MISMATCH_COUNT
+                && boundaries.size() == 1
+                && !changesCatalog()
+                && liveTransaction.getError() == null;
     }
 
     /**

@@ -59,6 +59,38 @@ class CommitScenarioTest {
         assertThat(statistics.reservationCount()).isEqualTo(1);
     }
 
+    /** Its catch-ups are too slow for a reservation of its reads. */
+    @Test
+    void largeUpsertThatChangesNoRowIsNotOvertakenByStagedUpdates() {
+        loadHolds();
+        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(200));
+        CompletableFuture<CommitReport> report = new CompletableFuture<>();
+        for (int index = 0; index < 10; index++) {
+            SimulatedClient writer = createClient("writer" + index);
+            String update = "UPDATE holds SET account_id = account_id + 1 WHERE id > %d AND id <= %d"
+                    .formatted(20 * index, 20 * index + 20);
+            long delayNanos = TimeUnit.MILLISECONDS.toNanos(70 * index);
+            platform.runInBackground(() -> {
+                platform.sleep(delayNanos, new Cancellation());
+                writer.connect();
+                while (!report.isDone()) {
+                    assertThat(writer.executeWrite(update).error()).isNull();
+                }
+            });
+        }
+
+        runToCompletion(() -> {
+            platform.sleep(TimeUnit.SECONDS.toNanos(3), new Cancellation());
+            report.complete(client.executeWrite(
+                    "INSERT INTO holds SELECT n, -1 FROM generate_series(1, 200) AS n ON CONFLICT (id) "
+                            + "DO UPDATE SET account_id = 0 WHERE holds.account_id < excluded.account_id"));
+        });
+
+        assertThat(report.join().error()).isNull();
+        assertThat(report.join().results().getFirst().rowCount()).isZero();
+        assertThat(report.join().statistics().attemptCount()).isBetween(3, 8);
+    }
+
     @Test
     void slowStagedInsertIsNotOvertakenByStagedUpdates() {
         runToCompletion(() -> {
