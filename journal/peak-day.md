@@ -157,3 +157,6 @@ The smallest cluster that holds those rows and that load has 3 log replicas, 12 
 
 1. With the changes that followed the sixth run, does the peak day meet its goals for five minutes, and does a worker still fall 0.5 s behind? That needs the layout of the fifth run.
 2. Are the view build, the upserts, the grouped maximum and the validation now within their goals? The 18 machines of the sixth run answer that, so the other 30 are held only for the peak day.
+
+The results of both runs are in [the operator's day](operators-day.md) and [the third table](where-the-time-goes.md#third-table). A node cannot give up a role, so load a cluster with dedicated workers first, and add the role of a gateway to them afterwards.
+The other order cost a second load. The peak day's machines then had so much steal that it was stopped, and repeated on a new cluster.

@@ -106,7 +106,7 @@ The shares of the held load were sampled a minute after the burst, when the work
 
 An idle round trip was 2 ms here, and a ping between log replicas stayed at 1.7. At 0.02 of the peak day the three medians were 8.9, 3.0 and 6.9 ms, within twice the idle limit. At the full rate they are 2.6 to 4.2 times the loaded one.
 
-## What stands in the way
+## What stood in the way of 0.5.0
 
 1. **The network, for the latency goals.** At 0.02 of the peak day `SELECT 1` has a p99 of 9.5 ms, of the 10 that a read may take. A correction is four round trips in a row, and under load three of them take 4 to 4.5 ms as a ping. Only a design without the read from a worker would save one.
 2. **Queues around the gateways' and the leader's loops, for the median.** A call for a timestamp takes 7.9 ms and its handler under 0.1. The ping explains 4.5, and batching 1.2; a read then waits 12.5. Switching off batching or pacing showed no gain under heavy steal, and was not repeated on quiet machines.
@@ -114,3 +114,69 @@ An idle round trip was 2 ms here, and a ping between log replicas stayed at 1.7.
    Their look-ups then took 80 to 200 ms at the 75th percentile, nearly all of it before the handler. `LagDetector` does not see that queue, because responses keep arriving with current frontiers. Weighing response times too is the next thing to try.
 4. **Stalls of workers.** 21 times in 300 s one of them fell more than 0.5 s behind the log, mostly without steal, and mostly while its disk was two to five times as busy as usual. The cause was not traced. These machines also evict cached pages while memory is free: 160 to 500 major faults a second.
 5. **The ordering thread**, at 65%, is next, and already limits the load.
+
+## Third table
+
+The build was 9593fedf, before release 0.6.0, with the patch, and with async-profiler on the workers. The run verified. **The processors were newer than the second table's, and steal was higher**: 0.4 cores at the median, and up to 4.7 for seconds.
+So the fall in busy cores is partly the machines'. `SELECT 1` took 3.7 / 42 ms at the full rate by itself, and 8 / 37 beside the held load. The burst and the loss of a zone were not repeated.
+
+| Phase | Took | Limit, and how it was counted | Half / 90% / all machines done | Why the last were last |
+|---|---|---|---|---|
+| Load, 108 sessions | 322 s | About 270 s: the ordering thread was 84% busy | Not recorded | Waiting for the leader. A worker used under 3 cores |
+| Held load, 300 s | All requests; corrections 28 / 140 ms, reads 23 / 326 | About twice the peak day: the ordering thread was half busy, and the busiest worker 55% | Workers had applied an entry after 8 / 29 / 50 ms (p50, p90, p99, ±20 ms of clock skew), and none was over 0.3 s behind | Slower machines. The leader had 2 to 3.8 cores of steal for over 13 s before it handed over, and the three generators with a backlog of reads had up to 2.7, 4.4 and 4.7 |
+| Sweep | 0.41 s; corrections 31 / 67, hold writers 29 / 99 | About 0.1 s, as above | Not recorded | |
+
+| Share of a machine's cores, % | Computing | Sending | Disk | Steal | Waiting | For |
+|---|---|---|---|---|---|---|
+| Load: leader | 25 | 14 | 4 | 8 | 49 | Its ordering thread |
+| Load: worker | 30 | 3 | 6 | 6 | 55 | The feed |
+| Load: gateway | 10 | 3 | 0 | 5 | 82 | The leader |
+| Held load: leader | 29 | 16 | 3 | 2 | 50 | Requests and the followers |
+| Held load: follower | 12 | 14 | 4 | 10 | 60 | Entries |
+| Held load: worker | 34 | 8 | 2 | 3 | 53 | Requests |
+| Held load: gateway | 30 | 16 | 0 | 7 | 47 | The network, the leader and workers |
+| Held load: generator | 23 | 19 | 0 | 8 | 51 | Responses |
+
+| Held load, ms | Limit: idle; at this load's 4.4 ms for a call without work | On the gateway | Its queue | Timestamp | Workers | Commit | Computing |
+|---|---|---|---|---|---|---|---|
+| Correction, median | 6.6; 11.4 | 20 | 0.8 | | 8.3 | 11.0 | 0.1 |
+| Its slowest 1% | | 106 | 2.7 | 0.1 | 42 | 60 | 1.6 |
+| Read by key, median | 2; 4.4 | 16 | 0.9 | 9.0 | 5.7 | | under 0.1 |
+| Its slowest 1% | | 93 | 3.4 | 47 | 40 | | 2.0 |
+| Read of a view, median | 4; 9 | 21 | 0.8 | 8.7 | 11.2 | | 0.1 |
+| Its slowest 1% | | 93 | 3.4 | 40 | 48 | | 1.2 |
+
+A read by key is one that asked one worker; a third of all sampled reads asked none, and took 9 ms at the median. The others count as reads of a view.
+**The slowest 1% of corrections waits 42 ms for workers instead of 117, and the median is within twice its loaded limit.** A look-up spends 0.1 / 6.9 ms (p50 / p99) on its worker, and 5.3 / 24 as a call.
+
+An earlier attempt, with f6cbd337, was stopped after five steps, unverified. Its machines had 1 to 2 cores of steal at the median and up to 4.9, and `SELECT 1` alone took 12 ms / 11 s.
+
+## The goals of 0.6.0
+
+The rows on 15 machines are from [the operator's day](operators-day.md), whose later run had a steal of up to 1 core at the median and 5 at most.
+
+| | Goal | Measured | |
+|---|---|---|---|
+| Peak day: correction p99 | Twice `SELECT 1`'s, so 84 ms | 140; 75 to 114 in nine of ten half minutes | **Missed** |
+| Its read p99 | 1.5 times, so 63 ms | 326; 71 to 96 in the best four half minutes | **Missed** |
+| A worker over 0.5 s behind without a fault | Never | Never, on the peak day and on 15 machines | Met |
+| Correction p99 in a scan, a build, a backup, a rebuild | Twice the undisturbed 200 ms | 210, 153, 175, 180 | Met, but the steal would hide a cost of under 100 ms |
+| The expiry's lag then | 5 s | 7, 17, 19, 9 s; 2 to 17 s without an action | **Missed** |
+| Hold writers' p99 in a sweep; after it | Twice the corrections' | 15 machines: 614 against 285; 5,505 against 317. Peak day: 99 against 67; 54 against 56 | **Missed** on 15 machines, met on the peak day |
+| One machine, in a sweep: corrections; hold writers | 10; 20 ms | [16 to 32; 29 to 42](worker-priorities.md#results) | **Missed** |
+| One machine, in an UPDATE of 5 million rows | 15; 40 ms | [16 to 23; 17 to 52](worker-priorities.md#results) | **Missed** |
+| Updates caught up beside 60,000 unrelated inserts | None | [None, up to a million keys](catch-up-by-keys.md) | Met |
+| Rate of batches of 9,000 and of 100,000 rows, over 8,000 | 0.9 | [0.86 to 0.89; 0.4](catch-up-by-keys.md) | **Missed** |
+| A write of `max` in 1,000 groups, over the query | 2 | [1.9 to 2.0](bug-k554-write-of-grouped-maximum.md) | Met |
+| Rate at twice the saturating load; normal latency after | 0.9; 10 s | [0.88 and 0.96; 7 s](large-write-queue.md#measurements) | Met in one of two intervals |
+| 400,000 upserted rows/s for five minutes; correction p99 | Sustained; twice that beside plain inserts | Sustained; 199 against 182 ms, and a median of 17 against 10 | Met, with the same doubt about steal |
+| CREATE TABLE AS of the grouped maximum; VALIDATE | Three times a scan | 61 s against 46; 12 s against 28 | Met. Scans now take 2.4 to 2.9 times as long under load; against the earlier 19 and 10 s, the first would miss |
+
+## What stands in the way
+
+1. **Steal, for every p99 here.** At 0.02 of the peak day the p99 was already 79 ms for corrections and 72 for reads, and it was the same at 0.75. A request crosses four or five machines, and `SELECT 1` two, so the probe understates that share.
+   On the gateways alone the corrections' p99 was 54 to 70 ms on 13 of 18, and 94 to 138 on three with 1 to 2 cores of steal.
+2. **A starved leader hands over late.** The half minute before it did had a p99 of 578 ms, and decides the corrections' 140. The detector needs 8 slow seconds of 10. A quicker rule would also move the leadership more often; none was tried.
+3. **The reads' 326 ms is in the generators.** On the gateways the slowest 1% averaged 93 ms. All but about 250 of 495,000 reads by key that took over 0.5 s came from three generators with steal.
+4. **The wait for a timestamp, for the reads' median.** It is 9 ms, of which the call takes 5.1 and its handler under 0.1.
+5. **The expiry and the hold writers** [wait for starved machines in many rounds](operators-day.md#what-stands-in-the-way). The rows on one machine have their causes in the files that they link to.
