@@ -12,7 +12,7 @@ and pgJDBC's failure to send Terminate replaced the 08006 of the start. It is no
 Only the end of the output was kept, and it belonged to the system tests. `.ci/run` now ends with the failures of every stage, and its scripts name the line that failed.
 
 That stage was probably the archive's, since no other test was named. **Its failure was not reproduced.** On the same commit, at load averages of 60 to 225, these all passed: four runs of `check-archive`, six of `check-rolling-upgrade`,
-four more of its scripted part, eight of the fault run, and three of the ahead-of-time cache with four of the demo. [K872](bug-k872-status-omits-its-warnings.md) can fail the rolling upgrade's check of `cluster status`, and is the only candidate that was found.
+four more of its scripted part, eight of the fault run, and three of the ahead-of-time cache with six of the demo. [K872](bug-k872-status-omits-its-warnings.md) can fail the rolling upgrade's check of `cluster status`, and is the only candidate that was found.
 
 ## Failures from changes that were tested apart
 

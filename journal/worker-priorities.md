@@ -111,3 +111,8 @@ The detector still runs only with ten or more workers on other hosts, and does n
 - **The expiry takes six or more rounds in a row.** On machines with much steal it completed only three times per second without any other work, so it can still fall behind.
 - **A disk that the log shares.** Its syncs queue behind any bulk writer, and no method of write-back removed that. On 15 machines, where the log had its own disks, a backup left the p99 at 50 ms, against 51.
 - **Merges after a large UPDATE** still take up to 6 cores for some seconds, because a backlog lifts their limit.
+
+## What a tester measured
+
+An independent tester, a model, ran nodes with 2 processors on a saturated machine, once for each release. A scan of 500,000 rows beside small writes took 6.6 s instead of 1.1 s on 0.5.0, and 18.9 s instead of 2.6 s beside a large UPDATE too.
+The guaranteed minimum is probably too low for small nodes. It found no wrong answer.
