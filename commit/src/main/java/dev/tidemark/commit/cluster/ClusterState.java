@@ -279,6 +279,7 @@ public record ClusterState(
                 case ControlRecord.AdvisoryLocksChanged changed ->
                     advisoryLocks = copyWith(
                             advisoryLocks, changed.sessionId(), changed.locks().isEmpty() ? null : changed);
+                case ControlRecord.SessionsSilent silent -> recordSilence(silent.secondsBySessionId());
                 case ControlRecord.RowsLocked _,
                         ControlRecord.RangeStaged _,
                         ControlRecord.HistoryHeld _,
@@ -288,6 +289,13 @@ public record ClusterState(
 
         private void setStage(long stageId, @Nullable OpenStage stage) {
             stages = copyWith(stages, stageId, stage);
+        }
+
+        private void recordSilence(Map<String, Integer> secondsBySessionId) {
+            Map<String, ControlRecord.AdvisoryLocksChanged> holders = new TreeMap<>(advisoryLocks);
+            secondsBySessionId.forEach((sessionId, seconds) ->
+                    holders.computeIfPresent(sessionId, (_, holder) -> holder.withSilentSeconds(seconds)));
+            advisoryLocks = holders;
         }
 
         private void fenceSession(String sessionId) {

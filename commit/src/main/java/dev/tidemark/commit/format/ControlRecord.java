@@ -143,10 +143,30 @@ public sealed interface ControlRecord {
     @Tag(0xA2638894)
     record SequenceAdvanced(int sequenceId, long allocatedCount) implements ControlRecord {}
 
-    /** Replaces the advisory locks of a session, as its request {@code requestNumber} has asked. */
+    /**
+     * Replaces the advisory locks of a session, as its request {@code requestNumber} has asked.
+     *
+     * @param silentSeconds 0 in the log; in the cluster state, that of the last {@link SessionsSilent}
+     */
     @Tag(0x6C0C0010)
-    record AdvisoryLocksChanged(String sessionId, long requestNumber, List<AdvisoryLock> locks)
-            implements ControlRecord {}
+    record AdvisoryLocksChanged(
+            String sessionId,
+            long requestNumber,
+            List<AdvisoryLock> locks,
+            @Since(ClusterVersion.V0_6) int silentSeconds)
+            implements ControlRecord {
+        public AdvisoryLocksChanged(String sessionId, long requestNumber, List<AdvisoryLock> locks) {
+            this(sessionId, requestNumber, locks, 0);
+        }
+
+        public AdvisoryLocksChanged withSilentSeconds(int seconds) {
+            return new AdvisoryLocksChanged(sessionId, requestNumber, locks, seconds);
+        }
+    }
+
+    /** From {@code ClusterVersion.V0_6} on, sets for how long at least no leader has renewed the advisory locks of some sessions. */
+    @Tag(0x5113E7C5)
+    record SessionsSilent(Map<String, Integer> secondsBySessionId) implements ControlRecord {}
 
     /** Refuses all later transactions of the session, and revokes its advisory locks. */
     @Tag(0xE6CFEA56)

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.sequencer;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
@@ -12,11 +13,14 @@ import dev.tidemark.commit.protocol.AdvisoryLockHolder;
 import dev.tidemark.commit.protocol.LockRequest;
 import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.commit.protocol.SequencerResponse;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.syntax.LockingClause;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +42,9 @@ final class AdvisoryLockManager {
     /** Revocation ends a session, so it takes several timeouts of its lease. A pause of the leader, however long, counts as one. */
     private static final int MAX_TIMEOUT_COUNT = 3;
 
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final long MAX_SILENT_SECONDS = MAX_TIMEOUT_COUNT * LockRequest.LEASE_MICROS / SECOND_MICROS;
+
     /** Their entries take about 4 MB. */
     private static final int MAX_RELEASE_COUNT = 65_536;
 
@@ -49,6 +56,10 @@ final class AdvisoryLockManager {
     /** By lock id, the sessions whose {@link Session#awaitedLock} is exclusive, oldest first. */
     private final SetMultimap<Long, Session> exclusiveWaiters = LinkedHashMultimap.create();
 
+    /** The holders that have sent this leader nothing. The log counts their silence, so that a change of leader does not restart it. */
+    private final Set<Session> inheritedSessions = new LinkedHashSet<>();
+
+    private long nextSilenceCountMicros;
     private int lockCount;
 
     record Waiter(
@@ -93,11 +104,14 @@ final class AdvisoryLockManager {
             if (!revokeIfFenced(session)) {
                 replaceLocks(session, record.locks());
             }
+            inheritedSessions.add(session);
         }
+        nextSilenceCountMicros = nowMicros + SECOND_MICROS;
     }
 
     /** Renews the lease of the session of {@code request}, and returns false if that has sent a later request. */
     boolean recordRequest(LockRequest.HoldAdvisoryLocks request, long nowMicros) {
+        endSilence(List.of(request.sessionId()));
         Session session = openSession(request.sessionId(), nowMicros);
         session.lastRequestNumber = Math.max(session.lastRequestNumber, request.number());
         return session.lastRequestNumber == request.number();
@@ -188,6 +202,7 @@ final class AdvisoryLockManager {
 
     /** Returns those of {@code sessionIds} that are fenced, and renews the leases of the others. */
     List<String> renewSessions(List<String> sessionIds, long nowMicros) {
+        endSilence(sessionIds);
         List<String> fencedIds = new ArrayList<>();
         for (String sessionId : sessionIds) {
             if (revokeIfFenced(openSession(sessionId, nowMicros))) {
@@ -206,14 +221,60 @@ final class AdvisoryLockManager {
             table.renewLease(ownerId, nowMicros);
             return true;
         }
+        revokeLocks(session);
+        endWait(session);
+        sessionsByOwnerId.remove(ownerId);
+        return false;
+    }
+
+    /** Adds a second to the silence of the inherited holders, if one has passed, and revokes their locks at the limit. */
+    void countSilence(long nowMicros) {
+        if (inheritedSessions.isEmpty() || nowMicros < nextSilenceCountMicros) {
+            return;
+        }
+        nextSilenceCountMicros = nowMicros + SECOND_MICROS;
+        inheritedSessions.removeIf(session -> session.locks.isEmpty());
+        if (!entryWriter.getState().catalog().hasReached(ClusterVersion.V0_6)) {
+            return;
+        }
+        Map<String, Integer> secondsBySessionId = new LinkedHashMap<>();
+        for (Session session : inheritedSessions) {
+            int seconds = getSilentSeconds(session.id) + 1;
+            if (seconds < MAX_SILENT_SECONDS) {
+                secondsBySessionId.put(session.id, seconds);
+            } else {
+                revokeLocks(session);
+            }
+        }
+        appendSilence(secondsBySessionId);
+    }
+
+    /** A response follows the commit of this record, so no later leader counts silence from before a confirmed renewal. */
+    private void endSilence(List<String> sessionIds) {
+        appendSilence(sessionIds.stream()
+                .filter(sessionId -> getSilentSeconds(sessionId) > 0)
+                .collect(ImmutableMap.toImmutableMap(sessionId -> sessionId, _ -> 0, Math::min)));
+    }
+
+    private int getSilentSeconds(String sessionId) {
+        ControlRecord.AdvisoryLocksChanged holder =
+                entryWriter.getState().advisoryLocks().get(sessionId);
+        return holder == null ? 0 : holder.silentSeconds();
+    }
+
+    private void appendSilence(Map<String, Integer> secondsBySessionId) {
+        if (!secondsBySessionId.isEmpty()) {
+            entryWriter.takeTimestamp();
+            entryWriter.appendControl(new ControlRecord.SessionsSilent(secondsBySessionId));
+        }
+    }
+
+    private void revokeLocks(Session session) {
         if (!session.locks.isEmpty()) {
             entryWriter.takeTimestamp();
             entryWriter.appendControl(new ControlRecord.SessionFenced(session.id));
             replaceLocks(session, List.of());
         }
-        endWait(session);
-        sessionsByOwnerId.remove(ownerId);
-        return false;
     }
 
     /** Returns whether the locks of {@code holder} have been revoked, or it has changed them after sending its commit request. */
@@ -244,6 +305,7 @@ final class AdvisoryLockManager {
         Session session = sessionsByOwnerId.computeIfAbsent(
                 AdvisoryLockHolder.computeOwnerId(sessionId), _ -> new Session(sessionId));
         session.timeoutCount = 0;
+        inheritedSessions.remove(session);
         table.openLease(session.ownerId, entryWriter.getLastTimestamp(), nowMicros);
         return session;
     }

@@ -139,6 +139,7 @@ final class LockManager {
         if (table.isEmpty()) {
             return;
         }
+        advisoryLocks.countSilence(nowMicros);
         while (table.findExpiredOwner(nowMicros) instanceof Long ownerId) {
             if (!advisoryLocks.tryExtendLease(ownerId, nowMicros)) {
                 releaseLocks(ownerId, null);

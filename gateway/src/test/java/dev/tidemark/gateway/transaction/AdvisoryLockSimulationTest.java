@@ -39,6 +39,9 @@ class AdvisoryLockSimulationTest {
     private static final long LEASE_NANOS = TimeUnit.MICROSECONDS.toNanos(LockRequest.LEASE_MICROS);
     private static final long WAIT_MICROS = TimeUnit.MINUTES.toMicros(5);
 
+    /** The faults replace the leader every 70 ms, so a lock that a late request has taken for nobody expires only after them. */
+    private static final long MAX_FAULT_NANOS = TimeUnit.SECONDS.toNanos(25);
+
     private enum Event {
         UNAVAILABLE_LOCK,
         DEADLOCK,
@@ -59,7 +62,7 @@ class AdvisoryLockSimulationTest {
 
     @Test
     void holdersExcludeEachOtherAcrossLeadersAndRevocations() {
-        LockSimulation.runSeedsAndExpectEvents(150, seed -> new Simulation(seed).run(), Event.values());
+        LockSimulation.runSeedsAndExpectEvents(1_000, seed -> new Simulation(seed).run(), Event.values());
     }
 
     @Test
@@ -78,6 +81,7 @@ class AdvisoryLockSimulationTest {
 
         Set<Event> run() {
             runPhase(1, () -> connect().executeDdl("CREATE TABLE writes (n bigint)"));
+            platform.schedule(MAX_FAULT_NANOS, () -> cluster.setFaultProbability(0));
             runPhaseWithFaults(SESSION_COUNT, () -> {
                 Session session = new Session();
                 for (int round = 0; round < ROUND_COUNT; round++) {
