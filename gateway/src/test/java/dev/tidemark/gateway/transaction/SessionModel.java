@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The rules of docs/transactions.md and docs/retries.md for one session, written without the gateway's classes. It follows what the client has sent
@@ -244,7 +245,6 @@ final class SessionModel {
     private void applyReadDependentWrite(Entry entry) {
         if (isAtomic || status == 'T') {
             getOpenTransaction().entries.add(entry);
-            open.mayConflict |= entry.command().kind() == Kind.DDL;
             return;
         }
         if (getOpenTransaction().hasAttemptedWrite()) {
@@ -281,17 +281,12 @@ final class SessionModel {
                 .forEach(assignment -> beginRequest(assignment.argument()));
         String error = exchange.errorState;
         ModelTransaction failed = getOpenTransaction();
-        failed.mayConflict |= status != 'I'
-                || command.isCopy()
-                || command.kind() == Kind.DDL
-                || (command.kind() == Kind.QUERY && !isAtomic);
+        failed.mayConflict |= status != 'I' || command.isCopy() || (command.kind() == Kind.QUERY && !isAtomic);
         // A later command of the pipeline can make the server answer this one from a snapshot.
         boolean mayConflict = failed.mayConflict
+                || combinesDdlWithOtherStatements(failed, rest)
                 || rest.stream()
-                        .anyMatch(later -> later.kind() == Kind.FLUSH
-                                || later.kind() == Kind.BEGIN
-                                || later.kind() == Kind.DDL
-                                || later.isCopy());
+                        .anyMatch(later -> later.kind() == Kind.FLUSH || later.kind() == Kind.BEGIN || later.isCopy());
         boolean isReplayed = requestId != null && exchange.errorMessage.contains("first submitted");
         boolean isUnplannable = command.operation().sql().endsWith("missing");
         boolean isAllowed = switch (error) {
@@ -392,5 +387,14 @@ final class SessionModel {
                 .map(Exchange::toString)
                 .collect(Collectors.joining(
                         "\n  ", "session %s of %s, atomic %s:%n  ".formatted(sessionId, userName, isAtomic), "\n"));
+    }
+
+    /** A DDL statement that is a transaction of its own resolves its conflicts. */
+    private static boolean combinesDdlWithOtherStatements(ModelTransaction transaction, List<Command> rest) {
+        List<Kind> kinds = Stream.concat(transaction.entries.stream().map(Entry::command), rest.stream())
+                .map(Command::kind)
+                .filter(kind -> kind != Kind.SYNC && kind != Kind.SET_ID && kind != Kind.RESET_ID)
+                .toList();
+        return kinds.contains(Kind.DDL) && kinds.size() > 1;
     }
 }

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes that read several maxima are folded from their refills, while others replace the top rows, in simulated time. */
 class SeveralMaximaFoldTest {
@@ -25,10 +25,13 @@ class SeveralMaximaFoldTest {
     /** By commit timestamp, the steps that replay the writes on a model and compare each report with it. */
     private final SortedMap<Long, Consumer<SimulatedClient>> replaySteps = new TreeMap<>();
 
+    private boolean usesTimedIds;
+
     /** A refill holds the whole table for the lesser row counts, and a range of it for the greater ones. */
     @ParameterizedTest
-    @ValueSource(ints = {30, 31, 700, 701})
-    void reportsHoldTheMaximaAtTheirCommits(int rowCount) {
+    @CsvSource({"30, false", "31, false", "700, false", "701, false", "30, true", "31, true", "700, true", "701, true"})
+    void reportsHoldTheMaximaAtTheirCommits(int rowCount, boolean usesTimedIds) {
+        this.usesTimedIds = usesTimedIds;
         SimulatedPlatform platform = new SimulatedPlatform(rowCount);
         SimulatedCluster cluster = new SimulatedCluster(platform, 1 << 20);
         SimulatedClient owner =
@@ -61,7 +64,10 @@ class SeveralMaximaFoldTest {
             });
         }
         platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
-        assertThat(cluster.getMetrics().mismatches().count()).isBetween(1.0, 24.0);
+        // Timed ids add mismatches, because a simulated gateway does not poll for the ids that are ahead of the log.
+        if (!usesTimedIds) {
+            assertThat(cluster.getMetrics().mismatches().count()).isBetween(1.0, 24.0);
+        }
 
         platform.runInBackground(() -> replaySteps.values().forEach(step -> step.accept(owner)));
         platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
@@ -157,8 +163,7 @@ class SeveralMaximaFoldTest {
                         Arrays.stream(asks).max().orElseThrow()));
     }
 
-    /** A timed request id would add mismatches, because a simulated gateway does not poll for the ids that are ahead of the log. */
-    private static CommitReport commitWrite(SimulatedClient client, String sql) {
-        return client.executeWrite(sql, client.createId(false));
+    private CommitReport commitWrite(SimulatedClient client, String sql) {
+        return client.executeWrite(sql, client.createId(usesTimedIds));
     }
 }

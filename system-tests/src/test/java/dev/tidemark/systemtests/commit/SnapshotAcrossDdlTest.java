@@ -119,6 +119,25 @@ class SnapshotAcrossDdlTest extends ThreeNodeFixture {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "RENAME note TO old_note; RENAME id TO note, 40001",
+        "DROP note; ADD note int DEFAULT 3, 40001",
+        "DROP note, 42703"
+    })
+    void writeNeverReturnsAColumnOfALaterDefinition(String alterations, String expectedState) throws SQLException {
+        try (Connection session = cluster.connect(1);
+                Connection other = cluster.connect(1)) {
+            createTables(other);
+            beginTransaction(session);
+            for (String alteration : alterations.split("; ")) {
+                executeAll(other, "ALTER TABLE docks " + alteration);
+            }
+
+            assertSqlState(() -> listRows(session, "UPDATE docks SET load = 0 RETURNING *, note"), expectedState);
+        }
+    }
+
     @Test
     void writeThatShowsNoChangedColumnCommitsWithTheDefaultOfAnAddedOne() throws SQLException {
         try (Connection session = cluster.connect(1);

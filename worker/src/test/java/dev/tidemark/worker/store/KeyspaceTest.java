@@ -1,6 +1,7 @@
 package dev.tidemark.worker.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.primitives.Longs;
 import dev.tidemark.core.Bytes;
@@ -39,9 +40,15 @@ class KeyspaceTest {
     private Keyspace keyspace;
     private long timestamp;
 
+    /** Runs inside a flush or merge, when it reserves heap for its output. */
+    private Runnable reservationListener = () -> {};
+
     @BeforeEach
     void openKeyspace(@TempDir Path path) throws IOException {
-        directory = new RunDirectory(path, Set.of(), () -> MAX_HEAP_BYTES);
+        directory = new RunDirectory(path, Set.of(), () -> {
+            reservationListener.run();
+            return MAX_HEAP_BYTES;
+        });
         keyspace = new Keyspace(directory, OPTIONS, List.of(), 0);
     }
 
@@ -131,13 +138,16 @@ class KeyspaceTest {
         Run otherRun = other.flushMemtable((Memtable) other.sealMemtable().getFirst(), Horizon.INITIAL)
                 .newest();
 
-        try (RunDirectory.Pin _ = directory.tryPinOwnedRuns()) {
-            Keyspace.Compaction merge = keyspace.planCompaction(Horizon.INITIAL);
+        reservationListener = () -> {
+            reservationListener = () -> {};
             other.drop();
             directory.scheduleDeletion(directory.drainGarbage());
-            directory.deleteUnpinnedRuns();
+            assertThatCode(directory::deleteUnpinnedRuns).doesNotThrowAnyException();
+        };
+
+        try (RunDirectory.Pin _ = directory.tryPinOwnedRuns()) {
+            keyspace.planCompaction(Horizon.INITIAL).run();
             assertThat(directory.findRun(otherRun.getId())).isNull();
-            merge.run();
         }
         assertThat(countRows()).isEqualTo(8_000);
     }
