@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -61,6 +62,7 @@ class BackupTest {
             FutureTask<Boolean> writer = new FutureTask<>(() -> insertPairs(connection, running));
             Thread.ofVirtual().start(writer);
             runBackupCommand("create", file, source).getSuccessfulOutput();
+            assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
             running.set(false);
             writer.get();
             Queries.executeAll(connection, formatRequest(timedId + "late", SHIFT));

@@ -172,6 +172,13 @@ class TransactionRulesTest extends ProtocolFixture {
     }
 
     @Test
+    void syntaxErrorRunsNoStatementOfItsQueryString() {
+        assertThat(client.runQuery(formatInsert(1) + "; COMMIT; UPDATE t SET v = 1; SELEKT"))
+                .isEqualTo("E(42601) Z(I)");
+        assertThat(readTable()).isEqualTo("0=0");
+    }
+
+    @Test
     void honorsCommitAndRollbackInImplicitTransaction() {
         client.runPipeline(
                 formatInsert(1),

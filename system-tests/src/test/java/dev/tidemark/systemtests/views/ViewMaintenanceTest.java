@@ -5,16 +5,19 @@ import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The gateways divide the hidden tables among them, and the threads of each divide a large write. */
 class ViewMaintenanceTest extends ThreeNodeFixture {
+    private static final String MAINTAINED_COPIES = "tidemark_view_maintained_copies";
     private static final int TRUCK_COUNT = 100;
     private static final List<String> JOINS = List.of("JOIN", "LEFT JOIN", "RIGHT JOIN");
 
@@ -33,7 +36,7 @@ class ViewMaintenanceTest extends ThreeNodeFixture {
             awaitWrittenRows(0);
             TestCluster.waitUntil(
                     "each hidden table has one maintainer",
-                    () -> ViewMetrics.sumCounter(cluster, "tidemark_view_maintained_copies") == JOINS.size());
+                    () -> ViewMetrics.sumCounter(cluster, MAINTAINED_COPIES) == JOINS.size());
             double initialRowCount = countWrittenRows();
 
             executeAll(
@@ -81,6 +84,37 @@ class ViewMaintenanceTest extends ThreeNodeFixture {
                             >= firstRowCount + viewCount);
             assertThat(countRows(connection, "SELECT * FROM counts_0"))
                     .isEqualTo(countRows(connection, "SELECT 2::bigint"));
+        }
+    }
+
+    @Test
+    void hiddenTablesOutliveTheirGatewayAndEndWithTheirViews() throws Exception {
+        List<Set<Role>> layout = List.of(Set.of(Role.values()), Set.of(Role.GATEWAY));
+        int viewCount = 8;
+        try (TestCluster twoGateways = TestCluster.start(layout, false);
+                Connection connection = twoGateways.connect(1)) {
+            executeAll(connection, "CREATE TABLE items (id int PRIMARY KEY, parent_id int)");
+            for (int index = 0; index < viewCount; index++) {
+                executeAll(
+                        connection,
+                        "CREATE MATERIALIZED VIEW counts_%d AS SELECT count(*) FROM items a JOIN items b ON b.parent_id = a.id + %1$d"
+                                .formatted(index));
+            }
+            int httpPort = twoGateways.describeNodes().getLast().httpPort();
+            TestCluster.waitUntil(
+                    "the second gateway maintains a hidden table",
+                    () -> ViewMetrics.readMetrics(httpPort)
+                            .lines()
+                            .anyMatch(line -> line.matches(MAINTAINED_COPIES + "\\S* [1-9].*")));
+
+            twoGateways.killNodes(2);
+            TestCluster.waitUntil(
+                    "the first gateway maintains all hidden tables",
+                    () -> ViewMetrics.sumCounter(twoGateways, MAINTAINED_COPIES) == viewCount);
+
+            executeAll(connection, "DROP TABLE items CASCADE");
+            TestCluster.waitUntil(
+                    "no hidden table remains", () -> ViewMetrics.sumCounter(twoGateways, MAINTAINED_COPIES) == 0);
         }
     }
 
