@@ -72,6 +72,11 @@ final class AffectedStatements implements ChangeListener, AutoCloseable {
     }
 
     @Override
+    public void addOwnDeletion(LiveStatement statement, TableDefinition table, Row row, long diff) {
+        listener.addOwnDeletion(statement, table, row, diff);
+    }
+
+    @Override
     public void countResultRow(Row row) {
         listener.countResultRow(row);
     }

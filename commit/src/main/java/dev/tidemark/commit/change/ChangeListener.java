@@ -19,6 +19,9 @@ interface ChangeListener {
                     LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff) {}
 
             @Override
+            public void addOwnDeletion(LiveStatement statement, TableDefinition table, Row row, long diff) {}
+
+            @Override
             public void countResultRow(Row row) {
                 counter.accept(row);
             }
@@ -29,6 +32,9 @@ interface ChangeListener {
 
     /** Follows the calls of {@link #addUpdate} for one updated row. */
     void addRowUpdate(LiveStatement statement, TableDefinition table, Row oldRow, Row newRow, long diff);
+
+    /** The same for a deletion from a table that {@code statement} writes twice, unless a cascade makes it. */
+    void addOwnDeletion(LiveStatement statement, TableDefinition table, Row row, long diff);
 
     void countResultRow(Row row);
 }

@@ -166,7 +166,7 @@ final class ChangeRouter implements ChangeListener {
      * @return the versions of the written tables for the change of the catalog
      */
     List<PublishedTable> stageStatementChanges(@Nullable Catalog newCatalog, IntFunction<ExecutablePlan> planner) {
-        if (statementChanges.mayCascadeInsertions()) {
+        if (statementChanges.mayCascadeInsertions() || operations.mayReinsertKeys()) {
             startStaging();
         }
         if (!staged && newCatalog == null) {
@@ -270,6 +270,13 @@ final class ChangeRouter implements ChangeListener {
         if (operations.observeRowUpdate(statement, table, oldRow, newRow, diff)) {
             startStaging();
             operations.dropUnpublishedMoves(statement, table).forEach(half -> stageHalf(statement, half));
+        }
+    }
+
+    @Override
+    public void addOwnDeletion(LiveStatement statement, TableDefinition table, Row row, long diff) {
+        if (operations.observeOwnDeletion(statement, table, row, diff)) {
+            startStaging();
         }
     }
 

@@ -175,6 +175,15 @@ public final class ExecutablePlan {
                 : null;
     }
 
+    /** Returns whether several of the statement's own writes, those in WITH included, have the table {@code tableId}. */
+    boolean writesTableTwice(int tableId) {
+        int count = targetTable != null && targetTable.id() == tableId ? 1 : 0;
+        for (TableDefinition table : partTables) {
+            count += table.id() == tableId ? 1 : 0;
+        }
+        return count > 1;
+    }
+
     /** Returns the target, and the tables that writes in WITH and cascades may change. */
     public List<TableDefinition> listWrittenTables() {
         return writtenTables;

@@ -403,10 +403,16 @@ public final class LiveStatement implements AutoCloseable {
                     (Row) row.get(StatementPlan.Write.NEW_ROW),
                     output.diff());
         }
+        TableDefinition table = partTable != null ? partTable : getTargetTable();
+        if (table != null
+                && plan.writesTableTwice(table.id())
+                && row.get(StatementPlan.Write.NEW_ROW) == null
+                && row.get(StatementPlan.Write.OLD_ROW) instanceof Row oldRow) {
+            listener.addOwnDeletion(this, table, oldRow, output.diff());
+        }
         if (references != null) {
             references.addChange(
-                    Objects.requireNonNull(partTable != null ? partTable : getTargetTable())
-                            .id(),
+                    Objects.requireNonNull(table).id(),
                     (Row) row.get(StatementPlan.Write.OLD_ROW),
                     (Row) row.get(StatementPlan.Write.NEW_ROW),
                     output.diff());

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the {@link OperationRows} of a transaction. A publication of only some operations needs them for a table if a statement changes a
- * primary key, or if one of several writes has outgrown the memory. Not thread-safe.
+ * primary key or may insert one that it deletes, or if one of several writes has outgrown the memory. Not thread-safe.
  */
 final class StatementOperations {
     private final List<LiveStatement> statements;
@@ -45,6 +45,9 @@ final class StatementOperations {
 
     /** The updates that change a key. They stay in memory, because their order depends on all of them. */
     private final Map<TableWrite, Multiset<KeyMove>> movesByWrite = new HashMap<>(0);
+
+    /** The deletions of the statements that write a table twice. An insertion of the same key would hide them. */
+    private final Map<TableWrite, Multiset<TableUpdate>> deletionsByWrite = new HashMap<>(0);
 
     /** The released writes that have changed a key, and keep no moves because no stream of only some operations sends updates. */
     private final Set<TableWrite> writesWithDroppedMoves = new HashSet<>(0);
@@ -91,6 +94,33 @@ final class StatementOperations {
                 .add(move, diff);
         memory.addBytes(diff * move.estimateBytes());
         return true;
+    }
+
+    /** The same for {@link ChangeListener#addOwnDeletion}. */
+    boolean observeOwnDeletion(LiveStatement statement, TableDefinition table, Row row, long diff) {
+        if (statement.isDiscarded() || !omitsOperations(statement, table)) {
+            return false;
+        }
+        TableUpdate deletion = createUpdate(statement, table, row);
+        deletionsByWrite
+                .computeIfAbsent(new TableWrite(statement, table.id()), _ -> new Multiset<>())
+                .add(deletion, diff);
+        memory.addBytes(diff * ChangeRouter.estimateBytes(deletion));
+        return true;
+    }
+
+    /** Returns whether a statement writes a table twice whose publication omits operations. The sequencer's fold could make it delete a row. */
+    boolean mayReinsertKeys() {
+        for (LiveStatement statement : statements) {
+            if (statement.getPlan() instanceof ExecutablePlan plan && !statement.isDiscarded()) {
+                for (TableDefinition table : plan.listWrittenTables()) {
+                    if (plan.writesTableTwice(table.id()) && omitsOperations(statement, table)) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 
     /** Frees the moves of the released {@code statement} in {@code table} unless a stream needs them. Returns the halves to stage, which cancel theirs. */
@@ -186,7 +216,8 @@ final class StatementOperations {
                             && (hidesOperations
                                     || tableWrites.stream()
                                             .anyMatch(write -> hasDroppedMoves(write)
-                                                    || !getMoves(write).isEmpty()))
+                                                    || !getMoves(write).isEmpty()
+                                                    || !listDeletions(write).isEmpty()))
                             && tableWrites.stream().allMatch(this::isKnown)) {
                         tableIds.add(tableId);
                     }
@@ -235,13 +266,16 @@ final class StatementOperations {
             int index = Objects.requireNonNull(indexes.get(write.statement()));
             int versionIndex = changes.getVersionIndex(table);
             List<KeyMove> moves = orderMoves(getMoves(write));
-            List<TableUpdate> inverseUpdates =
-                    moves.stream().flatMap(KeyMove::streamInverseUpdates).toList();
+            List<TableUpdate> deletions = listDeletions(write);
+            List<TableUpdate> inverseUpdates = Stream.concat(
+                            deletions.stream().map(deletion -> deletion.withDiff(1)),
+                            moves.stream().flatMap(KeyMove::streamInverseUpdates))
+                    .toList();
             List<RowChange> others = List.of();
             if (write.allChanges() == null) {
                 inverseUpdates.forEach(update -> rows.add(createHalf(index, update)));
             } else {
-                others = moves.isEmpty()
+                others = inverseUpdates.isEmpty()
                         ? write.allChanges().get()
                         : StagedStatementChanges.pairUpdates(Stream.concat(
                                 write.statement().getUpdates().stream()
@@ -256,6 +290,9 @@ final class StatementOperations {
                             change -> change.newRow() == null && !movedRows.contains(change.oldRow())));
             Section section = write.isCascade() ? Section.AFTER_HALVES : Section.BEFORE_HALVES;
             Stream.of(
+                            deletions.stream()
+                                    .map(deletion -> new StatementChange(
+                                            FeedPhase.OPERATION, table.id(), versionIndex, deletion.row(), null)),
                             StatementChanges.orderChanges(
                                     table, versionIndex, byPrecedence.getOrDefault(true, List.of()))
                                     .stream(),
@@ -309,6 +346,16 @@ final class StatementOperations {
         Multiset<KeyMove> moves =
                 write.isCascade() ? null : movesByWrite.get(new TableWrite(write.statement(), write.tableId()));
         return moves == null ? new Multiset<>() : moves;
+    }
+
+    private List<TableUpdate> listDeletions(TransactionChanges.Write write) {
+        List<TableUpdate> deletions = new ArrayList<>();
+        if (!write.isCascade()
+                && deletionsByWrite.get(new TableWrite(write.statement(), write.tableId()))
+                        instanceof Multiset<TableUpdate> counts) {
+            counts.forEach((deletion, _) -> deletions.add(deletion));
+        }
+        return deletions;
     }
 
     private boolean hasHalves(TransactionChanges.Write write) {

@@ -98,6 +98,31 @@ class PartialPublicationTest {
         assertThat(readChanges("everything")).containsExactly("D K1:null", "I N3:open");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "70, false", "70, true"})
+    void keyThatOneStatementDeletesAndInsertsIsNoUpdate(int paddingCount, boolean isCorrected) throws SQLException {
+        createDocks("PRIMARY KEY", 3, paddingCount);
+        executeAll(writer, "BEGIN", """
+                WITH closed AS (DELETE FROM docks WHERE id <> 3 RETURNING id, left(note, 9) AS note)
+                INSERT INTO docks SELECT id, CASE id WHEN 1 THEN note ELSE note || '!' END FROM closed""");
+        String note = isCorrected ? "full" : "open";
+        if (isCorrected) {
+            try (Connection other = DriverManager.getConnection(url)) {
+                executeAll(other, "UPDATE docks SET note = 'full' WHERE id < 3");
+            }
+        }
+        executeAll(writer, "COMMIT", "UPDATE docks SET note = 'busy' WHERE id = 3");
+
+        List<String> changes = readChanges("reloads");
+        assertThat(changes).hasSize(4);
+        assertThat(changes.subList(0, 2)).containsExactlyInAnyOrder("D K1:null", "D K2:null");
+        assertThat(changes.subList(2, 4)).containsExactlyInAnyOrder("I N1:" + note, "I N2:" + note + "!");
+        if (!isCorrected) {
+            assertThat(readChanges("updates")).containsExactly("U N3:busy");
+            assertThat(readChanges("everything")).containsExactly("U N2:open!");
+        }
+    }
+
     @Test
     void largeTransactionSendsOnlyTheCorrectedOperations() throws SQLException {
         createDocks("PRIMARY KEY", 3, 38);
