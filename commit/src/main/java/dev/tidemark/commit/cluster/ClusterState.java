@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  * @param advisoryLocks by session id, the last record of each session that holds any
  * @param feed null while there is no slot
  * @param discardedCounters stands for the entries that were removed from {@code sequences}; null while there are none
- * @param lostRange what the last override has discarded, and earlier ones after {@code since}
+ * @param lostRanges what each of the last {@link #MAX_LOST_RANGE_COUNT} overrides has discarded, oldest first
+ * @param clockLeadMicros the last {@link ControlRecord.ClockLeadChanged}
  */
 public record ClusterState(
         long lastTimestamp,
@@ -66,8 +68,10 @@ public record ClusterState(
         @Since(ClusterVersion.V0_5) Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks,
         @Since(ClusterVersion.V0_5) @Nullable FeedState feed,
         @Since(ClusterVersion.V0_6) @Nullable DiscardedCounters discardedCounters,
-        @Since(ClusterVersion.V0_6) @Nullable LostRange lostRange) {
+        @Since(ClusterVersion.V0_6) List<LostRange> lostRanges,
+        @Since(ClusterVersion.V0_6) long clockLeadMicros) {
     public ClusterState {
+        lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
         advisoryLocks = Objects.requireNonNullElse(advisoryLocks, Map.of());
     }
 
@@ -91,10 +95,12 @@ public record ClusterState(
             Map.of(),
             null,
             null,
-            null);
+            List.of(),
+            0);
 
     private static final int FORMAT_VERSION = 1;
     static final int MAX_FENCED_SESSION_COUNT = 50_000;
+    private static final int MAX_LOST_RANGE_COUNT = 32;
     private static final Codec<ClusterState> CODEC = Codec.of(ClusterState.class);
 
     /**
@@ -169,7 +175,7 @@ public record ClusterState(
 
     /** Returns the term of the last override, or 0. */
     public long getOverrideTerm() {
-        return lostRange == null ? 0 : lostRange.overrideTerm();
+        return LostRange.getLastTerm(lostRanges);
     }
 
     public OutcomeHorizon getOutcomeHorizon() {
@@ -224,7 +230,8 @@ public record ClusterState(
         private long acceptedGapTimestamp = acceptedGapTimestamp();
         private Map<String, ControlRecord.AdvisoryLocksChanged> advisoryLocks = advisoryLocks();
         private FeedState feed = getFeed();
-        private @Nullable LostRange lostRange = lostRange();
+        private List<LostRange> lostRanges = lostRanges();
+        private long clockLeadMicros = clockLeadMicros();
         private DiscardedCounters discardedCounters = getDiscardedCounters();
 
         Builder(long timestamp) {
@@ -250,10 +257,11 @@ public record ClusterState(
                     purgeTimestamp = Math.max(purgeTimestamp, retention.purgeTimestamp());
                     expiryTimestamp = Math.max(expiryTimestamp, retention.expiryTimestamp());
                     servedMillis = Math.max(servedMillis, retention.servedMillis());
-                    lostRange = retention.lostRange() instanceof LostRange lost
-                            ? lost.extendTo(lostRange, since)
-                            : lostRange;
+                    if (retention.lostRange() instanceof LostRange lost) {
+                        addLostRange(lost);
+                    }
                 }
+                case ControlRecord.ClockLeadChanged(long leadMicros) -> clockLeadMicros = leadMicros;
                 case ControlRecord.BackupRestored(long restoredTimestamp, long gapTimestamp) -> {
                     outcomeGapTimestamp = Math.max(outcomeGapTimestamp, gapTimestamp);
                     restoreTimestamp = Math.max(restoreTimestamp, restoredTimestamp);
@@ -285,6 +293,12 @@ public record ClusterState(
                         ControlRecord.HistoryHeld _,
                         ControlRecord.SlotHistoryHeld _ -> {}
             }
+        }
+
+        private void addLostRange(LostRange lost) {
+            lostRanges = Stream.concat(lostRanges.stream(), Stream.of(lost))
+                    .skip(lostRanges.size() < MAX_LOST_RANGE_COUNT ? 0 : 1)
+                    .toList();
         }
 
         private void setStage(long stageId, @Nullable OpenStage stage) {
@@ -335,7 +349,8 @@ public record ClusterState(
                     advisoryLocks,
                     feed.slots().isEmpty() ? null : feed,
                     discardedCounters.equals(DiscardedCounters.NONE) ? null : discardedCounters,
-                    lostRange);
+                    lostRanges,
+                    clockLeadMicros);
         }
     }
 

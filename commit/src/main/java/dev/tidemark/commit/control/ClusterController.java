@@ -274,9 +274,19 @@ public final class ClusterController {
                 capacities.updateExclusions(workers, registered, disks);
             }
             dropAbandonedStages(state, nowMillis);
+            recordClockLead(state);
             if (available && health.hasLiveGateway()) {
                 advanceRetention(state.servedMillis() + elapsedMillis, health, disks.computeMinSince(), nowMillis);
             }
+        }
+    }
+
+    /** Whole seconds suffice, because an override follows ten seconds of silence. */
+    private void recordClockLead(ClusterState state) {
+        long leadMicros = TimeUnit.SECONDS.toMicros(TimeUnit.MICROSECONDS.toSeconds(
+                new ClockSample(state.lastTimestamp(), clock.getWallMicros()).getLeadMicros()));
+        if (leadMicros != state.clockLeadMicros() && state.catalog().hasReached(ClusterVersion.V0_6)) {
+            log.proposeRecord(new ControlRecord.ClockLeadChanged(leadMicros));
         }
     }
 

@@ -172,6 +172,10 @@ public sealed interface ControlRecord {
     @Tag(0xE6CFEA56)
     record SessionFenced(String sessionId) implements ControlRecord {}
 
+    /** From {@code ClusterVersion.V0_6} on, notes how far timestamps lead the leader's clock. That bounds those which an override can lose. */
+    @Tag(0x1EADC10C)
+    record ClockLeadChanged(long leadMicros) implements ControlRecord {}
+
     @Tag(60)
     record SlotChanged(SlotChange change) implements ControlRecord {}
 

@@ -2,7 +2,7 @@ package dev.tidemark.commit.format;
 
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * The timestamps between the end of the log that survived an override and its continuation, both exclusive. Clients may have seen other rows at them.
@@ -10,14 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param overrideTerm the term of the continuation's first entry. A node or archive that did not answer its leader may have lost entries beyond this range.
  */
 public record LostRange(long afterTimestamp, long beforeTimestamp, long overrideTerm) {
-    /** Returns a range that includes this one and {@code earlier}, unless that ends before the history, which starts at {@code since}. */
-    public LostRange extendTo(@Nullable LostRange earlier, long since) {
-        return earlier == null || earlier.beforeTimestamp <= since
-                ? this
-                : new LostRange(
-                        Math.min(afterTimestamp, earlier.afterTimestamp),
-                        Math.max(beforeTimestamp, earlier.beforeTimestamp),
-                        overrideTerm);
+    /** Returns the term of the last of {@code ranges}, or 0. */
+    public static long getLastTerm(List<LostRange> ranges) {
+        return ranges.isEmpty() ? 0 : ranges.getLast().overrideTerm();
     }
 
     /** Throws 72000 if {@code timestamp} is in this range. */

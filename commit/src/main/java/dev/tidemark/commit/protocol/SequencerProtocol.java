@@ -12,6 +12,7 @@ import dev.tidemark.transport.Empty;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the log leader serves. */
@@ -48,14 +49,18 @@ public final class SequencerProtocol {
             @Nullable Topology topology,
             OutcomeHorizon outcomeHorizon,
             @Nullable RecentWrites writes,
-            @Since(ClusterVersion.V0_6) @Nullable LostRange lostRange) {
+            @Since(ClusterVersion.V0_6) List<LostRange> lostRanges) {
+        public StateResponse {
+            lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
+        }
+
         public StateResponse(
                 long timestamp,
                 @Nullable Catalog catalog,
                 @Nullable Topology topology,
                 OutcomeHorizon outcomeHorizon,
                 @Nullable RecentWrites writes) {
-            this(timestamp, catalog, topology, outcomeHorizon, writes, null);
+            this(timestamp, catalog, topology, outcomeHorizon, writes, List.of());
         }
     }
 

@@ -199,7 +199,10 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
         // would trust lost checkpoints.
         CompletableFuture<Long> search = lostTimestampSource.apply(getState());
         lostTimestampSearch = search;
-        search.thenAccept(timestamp -> finishSearch(search, term, timestamp));
+        // Unless a clock has jumped after the surviving entries, this bound holds even if no node knows a lost
+        // timestamp.
+        long clockBound = SequencerClock.SYSTEM.getWallMicros() + getState().clockLeadMicros();
+        search.thenAccept(timestamp -> finishSearch(search, term, Math.max(timestamp, clockBound)));
     }
 
     private synchronized void finishSearch(CompletableFuture<Long> search, long term, long timestamp) {
@@ -279,7 +282,7 @@ public final class SequencerService implements LogStateMachine, AutoCloseable {
                 current.topology().version() == request.topologyVersion() ? null : current.topology(),
                 current.getOutcomeHorizon(),
                 writes,
-                current.lostRange());
+                current.lostRanges());
     }
 
     private void run() {

@@ -2,6 +2,7 @@ package dev.tidemark.commit.cluster;
 
 import dev.tidemark.commit.outcome.SessionIds;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** States that would take many records to reach. */
@@ -34,6 +35,7 @@ public final class TestStates {
                 state.advisoryLocks(),
                 state.feed(),
                 null,
-                null);
+                List.of(),
+                0);
     }
 }

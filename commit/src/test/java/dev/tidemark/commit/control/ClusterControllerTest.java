@@ -9,8 +9,10 @@ import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.NodeAddress;
 import java.time.Duration;
 import java.util.Collections;
@@ -238,6 +240,22 @@ class ClusterControllerTest {
         cluster.runFor(ofSeconds(4));
         assertThat(cluster.getState().expiryTimestamp()).isGreaterThan(commitTimestamp);
         assertThat(cluster.getState().purgeTimestamp()).isZero();
+    }
+
+    @Test
+    void logsHowFarTimestampsLeadTheWallClock() {
+        SimulatedController cluster = startCluster(3, 3);
+        cluster.proposeRecord(
+                new ControlRecord.CatalogChanged(Catalog.INITIAL.withClusterVersion(ClusterVersion.V0_6.getNumber())));
+        cluster.wallOffsetMicros = TimeUnit.MINUTES.toMicros(1);
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.getState().clockLeadMicros()).isZero();
+
+        cluster.wallOffsetMicros = 0;
+        cluster.runFor(ofSeconds(20));
+        assertThat(cluster.getState().clockLeadMicros()).isBetween(49_000_000L, 51_000_000L);
+        cluster.runFor(ofSeconds(110));
+        assertThat(cluster.getState().clockLeadMicros()).isZero();
     }
 
     @Test

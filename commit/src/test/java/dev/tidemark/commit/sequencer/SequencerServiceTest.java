@@ -25,6 +25,22 @@ class SequencerServiceTest {
     @Test
     void firstEntryAfterAnOverrideFollowsLostTimestampsThatLeadTheClock() {
         long lostTimestamp = SequencerClock.SYSTEM.getWallMicros() + TimeUnit.HOURS.toMicros(1);
+
+        assertThat(runOverride(0, lostTimestamp).lostRanges())
+                .containsExactly(new LostRange(100, lostTimestamp + 1, OverrideTerms.GAP));
+    }
+
+    @Test
+    void overrideCoversTimestampsThatLeadTheClockAlthoughNoNodeKnowsThem() {
+        long leadMicros = TimeUnit.HOURS.toMicros(1);
+        long lostTimestamp = SequencerClock.SYSTEM.getWallMicros() + leadMicros;
+
+        assertThat(runOverride(leadMicros, 0).lostRanges().getFirst().beforeTimestamp())
+                .isGreaterThan(lostTimestamp);
+    }
+
+    /** Returns the state after the first entry. {@code lostTimestamp} is the newest one that the nodes report. */
+    private static ClusterState runOverride(long leadMicros, long lostTimestamp) {
         CompletableFuture<Long> search = new CompletableFuture<>();
         CompletableFuture<LogEntry> firstEntry = new CompletableFuture<>();
         ReplicatedLog log = Reflection.newProxy(ReplicatedLog.class, (_, _, arguments) -> {
@@ -36,8 +52,11 @@ class SequencerServiceTest {
         try (SequencerService service = new SequencerService(
                 new SequencerOptions(1 << 20, 1), transport, new SimpleMeterRegistry(), _ -> search)) {
             Catalog catalog = Catalog.INITIAL.withClusterVersion(ClusterVersion.V0_6.getNumber());
-            service.restoreSnapshot(new AppliedState(
-                            ClusterState.INITIAL.applyRecords(100, List.of(new ControlRecord.CatalogChanged(catalog))))
+            service.restoreSnapshot(new AppliedState(ClusterState.INITIAL.applyRecords(
+                            100,
+                            List.of(
+                                    new ControlRecord.CatalogChanged(catalog),
+                                    new ControlRecord.ClockLeadChanged(leadMicros))))
                     .encode());
             service.start(log);
             service.recordOverride(100);
@@ -51,8 +70,7 @@ class SequencerServiceTest {
                     .actual();
             assertThat(entry.lastTimestamp()).isGreaterThan(lostTimestamp);
             service.apply(entry.lastTimestamp(), entry.control());
-            assertThat(service.getState().lostRange())
-                    .isEqualTo(new LostRange(100, lostTimestamp + 1, OverrideTerms.GAP));
+            return service.getState();
         }
     }
 

@@ -8,6 +8,7 @@ import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.transport.loop.CarrierLoop;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The latest {@link ClusterSnapshot} that this gateway knows of. Commit responses advance it, and a refresh asks the log
@@ -55,7 +55,7 @@ public final class SnapshotTracker implements AutoCloseable {
     /** {@link #LEASE_NANOS} after the start of a call whose response is in {@link #view}. A race can only shorten it. */
     private volatile long leaseEndNanos;
 
-    private volatile @Nullable LostRange lostRange;
+    private volatile List<LostRange> lostRanges = List.of();
 
     SnapshotTracker(LeaderCaller leader, Platform platform) {
         this.leader = leader;
@@ -91,14 +91,12 @@ public final class SnapshotTracker implements AutoCloseable {
 
     /** Throws 72000 if an override that a refresh has reported has discarded what a client may have seen at {@code timestamp}. */
     public void checkNotLost(long timestamp) {
-        if (lostRange instanceof LostRange lost) {
-            lost.checkExcludes(timestamp);
-        }
+        lostRanges.forEach(lost -> lost.checkExcludes(timestamp));
     }
 
     /** Returns the term of the last override before any snapshot that this tracker has returned, or 0. */
     public long getOverrideTerm() {
-        return lostRange instanceof LostRange lost ? lost.overrideTerm() : 0;
+        return LostRange.getLastTerm(lostRanges);
     }
 
     /** Waits until each gateway knows what has committed so far, or must ask the leader. The clocks' rates may differ by a tenth. */
@@ -163,8 +161,8 @@ public final class SnapshotTracker implements AutoCloseable {
     }
 
     private ClusterSnapshot installSnapshot(ClusterSnapshot known, SequencerProtocol.StateResponse response) {
-        if (response.lostRange() instanceof LostRange lost) {
-            lostRange = lost;
+        if (!response.lostRanges().isEmpty()) {
+            lostRanges = response.lostRanges();
         }
         ClusterSnapshot received = new ClusterSnapshot(
                 response.timestamp(),

@@ -43,8 +43,8 @@ final class LogArchiver implements AutoCloseable {
     /** The end of the last entry that the cursor has delivered, or its start. */
     private long position;
 
-    /** The override term of the entries that may be written. */
-    private long overrideTerm;
+    /** The overrides that precede the entries that may be written. */
+    private List<LostRange> lostRanges = List.of();
 
     private @Nullable Long truncatedSinceNanos;
 
@@ -80,14 +80,15 @@ final class LogArchiver implements AutoCloseable {
     /** Waits briefly for entries, and writes the segments that are due. Returns false if the caller should pause before the next call. */
     boolean copyEntries() throws IOException, InterruptedException {
         ClusterState current = state.get();
-        if (current.getOverrideTerm() > overrideTerm) {
+        if (current.getOverrideTerm() > LostRange.getLastTerm(lostRanges)) {
             writePendingEntries();
             admitOverride(current);
             moveCursor(position);
         }
         switch (cursor.poll(POLL_TIMEOUT_MILLIS)) {
             // This replica has yet to apply the override.
-            case LogFeed.Batch.Entries _ when cursor.getOverrideTerm() > overrideTerm -> moveCursor(position);
+            case LogFeed.Batch.Entries _
+            when cursor.getOverrideTerm() > LostRange.getLastTerm(lostRanges) -> moveCursor(position);
             case LogFeed.Batch.Entries(List<LogEntry> entries) -> {
                 for (LogEntry entry : entries) {
                     addEntry(entry);
@@ -122,6 +123,8 @@ final class LogArchiver implements AutoCloseable {
     void writePendingEntries() throws IOException {
         if (!pendingEntries.isEmpty()) {
             lastWriteNanos = nanoClock.getAsLong();
+            // In a store that was emptied, a segment without the markers would pass for a lost one.
+            segments.admitOverrides(lostRanges);
             LogSegments.SegmentName segment = segments.writeSegment(pendingEntries);
             // A volume that was replaced or unmounted accepts writes too. A check before the write could miss that.
             if (previousSegment != null && !segments.hasSegment(previousSegment)) {
@@ -140,10 +143,8 @@ final class LogArchiver implements AutoCloseable {
     }
 
     private void admitOverride(ClusterState current) throws IOException {
-        if (current.lostRange() instanceof LostRange lostRange) {
-            segments.admitOverride(lostRange);
-            overrideTerm = lostRange.overrideTerm();
-        }
+        segments.admitOverrides(current.lostRanges());
+        lostRanges = current.lostRanges();
     }
 
     private void addEntry(LogEntry entry) throws IOException {
@@ -170,7 +171,7 @@ final class LogArchiver implements AutoCloseable {
     private LogFeed.Cursor openCursor() {
         return feed.openCursor(
                 position,
-                overrideTerm,
+                LostRange.getLastTerm(lostRanges),
                 IntStream.range(0, state.get().topology().getPartitionCount())
                         .boxed()
                         .collect(Collectors.toSet()));

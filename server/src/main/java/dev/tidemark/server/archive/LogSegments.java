@@ -74,19 +74,24 @@ record LogSegments(ObjectStore store, String logId) {
     }
 
     /**
-     * Must precede the first segment with an entry after the override of {@code lostRange}. It fails if the store has lost entries beyond that
-     * range, which happens only if the store did not answer during the override, because no chain could tell them from the new ones.
+     * Must precede each segment with an entry after the overrides of {@code lostRanges}. The store has a marker for each override that it has
+     * admitted. This fails if it has lost entries beyond the range of the first other one, which happens only if the store did not answer during
+     * that override, because no chain could tell them from the new ones.
      */
-    void admitOverride(LostRange lostRange) throws IOException {
-        String markerKey = logId + "/overrides/" + lostRange.overrideTerm();
-        if (store.hasObject(markerKey)) {
-            return;
+    void admitOverrides(List<LostRange> lostRanges) throws IOException {
+        int admittedCount = lostRanges.size();
+        while (admittedCount > 0 && !store.hasObject(formatMarkerKey(lostRanges.get(admittedCount - 1)))) {
+            admittedCount--;
         }
-        if (!listSegments(lostRange.beforeTimestamp()).isEmpty()) {
+        List<LostRange> newRanges = lostRanges.subList(admittedCount, lostRanges.size());
+        if (!newRanges.isEmpty()
+                && !listSegments(newRanges.getFirst().beforeTimestamp()).isEmpty()) {
             throw new IOException(
                     "it holds commits that force-rejoin has discarded, and the log has reused their timestamps; keep it for earlier times, and set 'archive' to a new location");
         }
-        store.writeObject(markerKey, new byte[0]);
+        for (LostRange range : newRanges) {
+            store.writeObject(formatMarkerKey(range), new byte[0]);
+        }
     }
 
     /** Deletes the segments that end before {@code timestamp}, oldest first, and what interrupted writes have left of them. */
@@ -101,6 +106,11 @@ record LogSegments(ObjectStore store, String logId) {
 
     String formatKey(SegmentName name) {
         return getDirectory() + formatTimestamp(name.lastTimestamp()) + "-" + formatTimestamp(name.previousTimestamp());
+    }
+
+    /** An override that was itself lost can have the term of a later one. */
+    private String formatMarkerKey(LostRange range) {
+        return logId + "/overrides/" + range.overrideTerm() + "-" + formatTimestamp(range.beforeTimestamp());
     }
 
     private String getDirectory() {

@@ -1,6 +1,5 @@
 package dev.tidemark.server.archive;
 
-import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -87,36 +86,53 @@ class ArchiveSimulationTest {
         assertThat(refusalCount).isStrictlyBetween(0, SEED_COUNT);
     }
 
-    /** The store answers during neither override. The first reuses its timestamps, and the second continues beyond them. */
+    /** The store answers during none of the overrides, each of which may reuse its timestamps, continue beyond them, or lose an earlier one. */
     @Test
-    void archiveIsRestorableOrRefusesAfterTwoOverrides() throws Exception {
-        List<Simulation> simulations = new ArrayList<>();
-        for (int seed = 0; seed < 20; seed++) {
+    void archiveIsRestorableOrRefusesAfterSeveralOverrides() throws Exception {
+        int refusalCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
             Simulation simulation = new Simulation(seed);
+            Random random = simulation.random;
             simulation.writeSegments(10);
+            simulation.log.overrideLog();
+            simulation.runSingleArchiver(random.nextInt(30));
             simulation.archivers[0] = null;
-            simulation.log.overrideLog(true);
-            simulation.log.appendEntry();
-            simulation.log.appendEntry();
-            simulation.log.advanceClock(Duration.ofSeconds(1));
-            simulation.log.overrideLog(0, false);
-            simulation.log.reportsLastDivergence = true;
-            simulation.runSingleArchiver(100);
-            simulations.add(simulation);
-        }
+            boolean hasReusedTimestamps = false;
+            for (int count = 2 + random.nextInt(2); count > 0; count--) {
+                boolean reusesTimestamps = random.nextBoolean();
+                hasReusedTimestamps |= reusesTimestamps;
+                simulation.log.overrideLog(random.nextInt(3) * random.nextInt(20), reusesTimestamps);
+                random.ints(random.nextInt(10)).forEach(_ -> simulation.log.appendEntry());
+                simulation.log.advanceClock(Duration.ofSeconds(random.nextInt(2)));
+            }
 
-        expectFailure(
-                "K935",
-                () -> assertThat(simulations).allSatisfy(simulation -> {
-                    if (simulation.archivers[0] != null) {
-                        SegmentChain chain = ArchiveListing.readListing(simulation.store, Simulation.LOG_ID)
-                                .ranges()
-                                .getFirst()
-                                .chain();
-                        assertThatCode(() -> Simulation.readEntries(chain, chain.getLastTimestamp()))
-                                .doesNotThrowAnyException();
-                    }
-                }));
+            simulation.runSingleArchiver(100);
+
+            if (simulation.archivers[0] == null) {
+                assertThat(hasReusedTimestamps).as("seed %d", seed).isTrue();
+                refusalCount++;
+            } else {
+                assertThat(ArchiveListing.readListing(simulation.store, Simulation.LOG_ID)
+                                .ranges())
+                        .as("seed %d", seed)
+                        .hasSize(1);
+                assertThatCode(simulation::checkNewestChain).as("seed %d", seed).doesNotThrowAnyException();
+            }
+        }
+        assertThat(refusalCount).isStrictlyBetween(0, SEED_COUNT);
+    }
+
+    @Test
+    void archiveContinuesInAStoreThatIsEmptiedAfterAnOverride() throws Exception {
+        Simulation simulation = new Simulation(1);
+        simulation.writeSegments(3);
+        simulation.log.overrideLog();
+        simulation.runSingleArchiver(30);
+
+        simulation.store.objects.clear();
+        simulation.runSingleArchiver(100);
+
+        simulation.checkNewestChain();
     }
 
     @Test
@@ -193,11 +209,11 @@ class ArchiveSimulationTest {
             }
         }
 
-        /** Returns the number of chains. */
-        int checkArchive() throws IOException {
-            ArchiveListing listing = ArchiveListing.readListing(store, LOG_ID);
-            List<SegmentChain> chains = Lists.transform(listing.ranges(), ArchivedRange::chain);
-            SegmentChain newest = chains.getFirst();
+        void checkNewestChain() throws IOException {
+            SegmentChain newest = ArchiveListing.readListing(store, LOG_ID)
+                    .ranges()
+                    .getFirst()
+                    .chain();
             assertThat(TimeUnit.MILLISECONDS.toNanos(
                             log.entries.tailMap(newest.getLastTimestamp()).size() * ModelLog.STEP_MILLIS))
                     .as("the age of the archive's end")
@@ -206,6 +222,14 @@ class ArchiveSimulationTest {
                     .containsExactlyElementsOf(log.entries
                             .subMap(newest.getStartTimestamp(), newest.getLastTimestamp())
                             .values());
+        }
+
+        /** Returns the number of chains. */
+        int checkArchive() throws IOException {
+            checkNewestChain();
+            ArchiveListing listing = ArchiveListing.readListing(store, LOG_ID);
+            List<SegmentChain> chains = Lists.transform(listing.ranges(), ArchivedRange::chain);
+            SegmentChain newest = chains.getFirst();
             for (long timestamp : log.allEntries.keySet()) {
                 boolean survives = log.hasSurvived(timestamp);
                 if (!survives || random.nextInt(20) == 0) {

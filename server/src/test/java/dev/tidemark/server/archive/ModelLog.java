@@ -1,5 +1,6 @@
 package dev.tidemark.server.archive;
 
+import com.google.common.primitives.Longs;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.LostRange;
@@ -17,7 +18,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** A log with one entry in each step of virtual time. It can be truncated and overridden, and its timestamps can jump. */
 final class ModelLog implements LogFeed {
@@ -35,13 +35,14 @@ final class ModelLog implements LogFeed {
     long servedMillis;
     int divergenceCount;
 
-    /** Whether a lost position gets the divergence of the last override, as from the real log if no earlier override continued beyond it. */
-    boolean reportsLastDivergence;
-
     private final Random random;
     private final long minTimestampStep;
     private long maxTimestamp;
-    private @Nullable LostRange lostRange;
+
+    /** The surviving overrides, by the last timestamp of their first entry. */
+    private final TreeMap<Long, LostRange> lostRanges = new TreeMap<>();
+
+    private long overrideCount;
 
     /** Timestamps advance by {@code minTimestampStep} to 4 more, so a step of 1 gives adjacent ones. */
     ModelLog(Random random, long minTimestampStep) {
@@ -54,14 +55,17 @@ final class ModelLog implements LogFeed {
     }
 
     ClusterState getState() {
-        return ClusterState.INITIAL.applyRecords(
-                lastTimestamp, List.of(new ControlRecord.RetentionAdvanced(0, 0, 0, servedMillis, lostRange)));
+        List<ControlRecord> records = new ArrayList<>();
+        records.add(new ControlRecord.RetentionAdvanced(0, 0, 0, servedMillis));
+        lostRanges.values().forEach(range -> records.add(new ControlRecord.RetentionAdvanced(0, 0, 0, 0, range)));
+        return ClusterState.INITIAL.applyRecords(lastTimestamp, records);
     }
 
     void appendEntry() {
         servedMillis += STEP_MILLIS;
         maxTimestamp += minTimestampStep + random.nextInt(5);
-        LogEntry entry = new LogEntry(lastTimestamp, maxTimestamp, Bytes.wrap(new byte[] {1}), List.of());
+        LogEntry entry =
+                new LogEntry(lastTimestamp, maxTimestamp, Bytes.wrap(Longs.toByteArray(overrideCount)), List.of());
         entries.put(lastTimestamp, entry);
         allEntries.put(maxTimestamp, entry);
         servedMillisByTimestamp.put(maxTimestamp, servedMillis);
@@ -87,8 +91,10 @@ final class ModelLog implements LogFeed {
         }
         truncatedTimestamp = Math.min(truncatedTimestamp, lastTimestamp);
         maxTimestamp = reusesTimestamps ? lastTimestamp : maxTimestamp;
-        lostRange = new LostRange(lastTimestamp, maxTimestamp + 1, getState().getOverrideTerm() + 1);
+        lostRanges.tailMap(lastTimestamp, false).clear();
+        LostRange range = new LostRange(lastTimestamp, maxTimestamp + 1, ++overrideCount);
         appendEntry();
+        lostRanges.put(lastTimestamp, range);
     }
 
     boolean hasSurvived(long timestamp) {
@@ -113,16 +119,13 @@ final class ModelLog implements LogFeed {
 
             @Override
             public Batch poll(long timeoutMillis) {
-                if (!hasSurvived(position)) {
+                // Like the real log, this knows of a lost position only from the first entry after an override.
+                Map.Entry<Long, LostRange> override = lostRanges.higherEntry(position);
+                if (override != null && override.getValue().afterTimestamp() < position) {
                     divergenceCount++;
-                    long survivingTimestamp =
-                            reportsLastDivergence && lostRange != null ? lostRange.afterTimestamp() : position;
-                    while (!entries.containsKey(survivingTimestamp)) {
-                        survivingTimestamp = allEntries.get(survivingTimestamp).previousTimestamp();
-                    }
-                    return new Batch.Diverged(survivingTimestamp, Bytes.EMPTY);
+                    return new Batch.Diverged(override.getValue().afterTimestamp(), Bytes.EMPTY);
                 }
-                if (position < truncatedTimestamp) {
+                if (position < truncatedTimestamp || !hasSurvived(position)) {
                     return new Batch.Truncated();
                 }
                 List<LogEntry> next = List.copyOf(entries.tailMap(position).values());
