@@ -40,7 +40,9 @@ public final class TestVolume implements Volume {
     /** A test makes the creation of a file fail by putting a directory at its path, or the reverse. */
     @Override
     public boolean isSpaceError(IOException failure) {
-        return failure instanceof FileSystemException || Volume.super.isSpaceError(failure);
+        return (failure instanceof FileSystemException
+                        && getFreeBytes() < getWatermarks().getMarginBytes())
+                || Volume.super.isSpaceError(failure);
     }
 
     private static long sumFileBytes(File file) {

@@ -212,6 +212,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     @VisibleForTesting
+    public boolean isWaitingForSpace() {
+        return parts.store().isWaitingForSpace();
+    }
+
     ReplicaStore getStore() {
         return parts.store();
     }

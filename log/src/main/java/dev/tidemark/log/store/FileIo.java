@@ -42,10 +42,13 @@ final class FileIo {
         return bytes;
     }
 
-    static void writeFully(FileChannel channel, ByteBuffer source, long position) throws IOException {
-        for (long next = position; source.hasRemaining(); ) {
+    /** Returns the position after the last byte. */
+    static long writeFully(FileChannel channel, ByteBuffer source, long position) throws IOException {
+        long next = position;
+        while (source.hasRemaining()) {
             next += channel.write(source, next);
         }
+        return next;
     }
 
     static ByteBuffer encodeFrame(byte[] body) {

@@ -23,12 +23,14 @@ public final class ReplicaStateFile implements Closeable {
 
     private final Path file;
     private final FileChannel channel;
+    private final LogSpace space;
     private final boolean wasMissing;
     private volatile Slot current;
 
     private record Slot(long sequence, ReplicaState state) {}
 
-    ReplicaStateFile(Path file, NodeAddress address) throws IOException {
+    ReplicaStateFile(Path file, NodeAddress address, LogSpace space) throws IOException {
+        this.space = space;
         this.file = file;
         channel = FileIo.openChannel(file);
         try {
@@ -59,7 +61,9 @@ public final class ReplicaStateFile implements Closeable {
         }
         ByteBuffer slotBytes = ByteBuffer.allocate(SLOT_BYTES).put(FileIo.encodeFrame(CODEC.encode(next)));
         try {
-            FileIo.writeFully(channel, slotBytes.clear(), next.sequence() % SLOT_COUNT * SLOT_BYTES);
+            space.runWrite(
+                    () -> FileIo.writeFully(channel, slotBytes.clear(), next.sequence() % SLOT_COUNT * SLOT_BYTES),
+                    () -> {});
             channel.force(false);
         } catch (IOException failure) {
             throw FileIo.haltOnFailure("write " + file, failure);

@@ -2,6 +2,7 @@ package dev.tidemark.log.store;
 
 import com.google.common.collect.Comparators;
 import dev.tidemark.core.FileSync;
+import dev.tidemark.core.disk.Volume;
 import dev.tidemark.transport.NodeAddress;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaStore implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStore.class);
 
+    private final LogSpace space;
     private final ReplicaStateFile stateFile;
     private final Quarantine quarantine;
     private final SnapshotFile snapshotFile;
@@ -28,13 +30,19 @@ public final class ReplicaStore implements Closeable {
      * @throws IOException if the directory is in use, belongs to another address or has an unknown format version
      */
     public ReplicaStore(Path directory, NodeAddress address, int segmentBytes) throws IOException {
+        this(directory, address, segmentBytes, Volume.ofFileSystem(directory));
+    }
+
+    ReplicaStore(Path directory, NodeAddress address, int segmentBytes, Volume volume) throws IOException {
+        space = new LogSpace(volume);
+        SpareFiles spareFiles = new SpareFiles(directory, segmentBytes, volume);
         Path absoluteDirectory = Files.createDirectories(directory).toRealPath();
         FileSync.syncPath(Objects.requireNonNullElse(absoluteDirectory.getParent(), absoluteDirectory));
-        stateFile = new ReplicaStateFile(directory.resolve("replica.state"), address);
+        stateFile = new ReplicaStateFile(directory.resolve("replica.state"), address, space);
         try {
             quarantine = new Quarantine(directory.resolve("quarantine"), stateFile);
-            snapshotFile = new SnapshotFile(directory, quarantine);
-            log = new SegmentLog(directory, segmentBytes, snapshotFile.getLastEntry(), quarantine);
+            snapshotFile = new SnapshotFile(directory, quarantine, space, spareFiles);
+            log = new SegmentLog(directory, segmentBytes, snapshotFile, quarantine, space, spareFiles);
         } catch (IOException failure) {
             stateFile.close();
             throw failure;
@@ -58,6 +66,10 @@ public final class ReplicaStore implements Closeable {
 
     public SegmentLog getLog() {
         return log;
+    }
+
+    public boolean isWaitingForSpace() {
+        return space.hasWaiters();
     }
 
     /** Returns the id of the last durable entry, whether it is in the log or in the snapshot. */

@@ -31,6 +31,16 @@ final class Segment implements Closeable {
     /** The position of each durable record, followed by the end of the last one. Guarded by itself. */
     private final LongArrayList positions = LongArrayList.of(HEADER_BYTES);
 
+    /** The size of the file when it was opened. */
+    private final long allocatedBytes;
+
+    private long writePosition;
+
+    /** Runs each write of a segment. */
+    interface WriteRunner {
+        void runWrite(boolean growsFile, LogSpace.FileWrite<?> write) throws IOException;
+    }
+
     private record Record(long position, RecordHeader header, StoredEntry entry) {}
 
     private Segment(Path file, long firstIndex, long salt) throws IOException {
@@ -38,17 +48,18 @@ final class Segment implements Closeable {
         this.channel = FileIo.openChannel(file);
         this.firstIndex = firstIndex;
         this.salt = salt;
+        allocatedBytes = channel.size();
     }
 
     /** Starts a segment in {@code file}. Its header becomes durable with its first batch. */
-    static Segment createSegment(Path file, long firstIndex) throws IOException {
+    static Segment createSegment(Path file, long firstIndex, WriteRunner runner) throws IOException {
         Segment segment =
                 new Segment(file, firstIndex, ThreadLocalRandom.current().nextLong() | 1);
         byte[] body = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(firstIndex)
                 .putLong(segment.salt)
                 .array();
-        FileIo.writeFully(segment.channel, FileIo.encodeFrame(body), 0);
+        segment.writeRemaining(FileIo.encodeFrame(body), runner);
         return segment;
     }
 
@@ -177,15 +188,15 @@ final class Segment implements Closeable {
     }
 
     /** Writes {@code entries} through {@code buffer} and makes them durable with one fdatasync. */
-    void appendBatch(List<StoredEntry> entries, ByteBuffer buffer) throws IOException {
-        channel.position(getSizeBytes());
+    void appendBatch(List<StoredEntry> entries, ByteBuffer buffer, WriteRunner runner) throws IOException {
+        writePosition = getSizeBytes();
         buffer.clear();
         for (int offset = 0; offset < entries.size(); offset++) {
             StoredEntry entry = entries.get(offset);
-            writeBuffered(RecordHeader.encodeHeader(salt, entry, offset == 0), buffer);
-            writeBuffered(entry.payload(), buffer);
+            writeBuffered(RecordHeader.encodeHeader(salt, entry, offset == 0), buffer, runner);
+            writeBuffered(entry.payload(), buffer, runner);
         }
-        flushBuffer(buffer);
+        flushBuffer(buffer, runner);
         channel.force(false);
         entries.forEach(this::addPosition);
     }
@@ -256,10 +267,10 @@ final class Segment implements Closeable {
                 position, header, new StoredEntry(header.term(), header.index(), header.isMembership(), payload));
     }
 
-    private void writeBuffered(byte[] bytes, ByteBuffer buffer) throws IOException {
+    private void writeBuffered(byte[] bytes, ByteBuffer buffer, WriteRunner runner) throws IOException {
         for (int offset = 0; offset < bytes.length; ) {
             if (!buffer.hasRemaining()) {
-                flushBuffer(buffer);
+                flushBuffer(buffer, runner);
             }
             int count = Math.min(buffer.remaining(), bytes.length - offset);
             buffer.put(bytes, offset, count);
@@ -267,11 +278,18 @@ final class Segment implements Closeable {
         }
     }
 
-    private void flushBuffer(ByteBuffer buffer) throws IOException {
-        buffer.flip();
-        while (buffer.hasRemaining()) {
-            channel.write(buffer);
-        }
+    private void flushBuffer(ByteBuffer buffer, WriteRunner runner) throws IOException {
+        writeRemaining(buffer.flip(), runner);
         buffer.clear();
+    }
+
+    /** A write that fails does not advance {@code source}, so it can be repeated. */
+    private void writeRemaining(ByteBuffer source, WriteRunner runner) throws IOException {
+        long endPosition = writePosition + source.remaining();
+        while (source.hasRemaining()) {
+            runner.runWrite(
+                    endPosition > allocatedBytes, () -> channel.write(source, endPosition - source.remaining()));
+        }
+        writePosition = endPosition;
     }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.log.store;
 
 import com.google.common.base.Verify;
 import dev.tidemark.core.FileSync;
+import dev.tidemark.core.disk.Watermarks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,12 +15,14 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable entries of one replica. One thread at a time modifies the log, and any thread may read. An I/O error or a
+ * The durable entries of one replica. One thread at a time modifies the log, and any thread may read. A full disk blocks an append. Any other I/O error or a
  * corrupt record stops the process; recovery then discards the record, and the leader supplies it again.
  */
 public final class SegmentLog implements Closeable {
     private final Path directory;
     private final int segmentBytes;
+    private final SnapshotFile snapshotFile;
+    private final LogSpace space;
     private final SpareFiles spareFiles;
     private final ConcurrentNavigableMap<Long, Segment> segmentsByFirstIndex = new ConcurrentSkipListMap<>();
     private final ConcurrentNavigableMap<Long, StoredEntry> membershipsByIndex = new ConcurrentSkipListMap<>();
@@ -31,11 +34,21 @@ public final class SegmentLog implements Closeable {
 
     private @Nullable Segment writableSegment;
 
-    SegmentLog(Path directory, int segmentBytes, EntryId snapshotEntry, Quarantine quarantine) throws IOException {
+    SegmentLog(
+            Path directory,
+            int segmentBytes,
+            SnapshotFile snapshotFile,
+            Quarantine quarantine,
+            LogSpace space,
+            SpareFiles spareFiles)
+            throws IOException {
+        EntryId snapshotEntry = snapshotFile.getLastEntry();
         long snapshotIndex = snapshotEntry.index();
         this.directory = directory;
         this.segmentBytes = segmentBytes;
-        spareFiles = new SpareFiles(directory, segmentBytes);
+        this.snapshotFile = snapshotFile;
+        this.space = space;
+        this.spareFiles = spareFiles;
         lastEntry = new EntryId(0, snapshotIndex);
         new SegmentRecovery(directory, spareFiles, quarantine)
                 .recoverSegments(snapshotEntry, this::publishEntry)
@@ -152,7 +165,7 @@ public final class SegmentLog implements Closeable {
         long nextIndex = lastEntry.index() + 1;
         Segment segment = writableSegment;
         if (segment == null || segment.getSizeBytes() + getRecordBytes(entries.getFirst()) > segmentBytes) {
-            segment = Segment.createSegment(spareFiles.takeFile(), nextIndex);
+            segment = Segment.createSegment(takeFile(), nextIndex, this::runWrite);
             segmentsByFirstIndex.put(nextIndex, segment);
             writableSegment = segment;
         }
@@ -168,9 +181,37 @@ public final class SegmentLog implements Closeable {
             count++;
         }
         List<StoredEntry> batch = entries.subList(0, count);
-        segment.appendBatch(batch, writeBuffer);
+        segment.appendBatch(batch, writeBuffer, this::runWrite);
         batch.forEach(this::publishEntry);
         return count;
+    }
+
+    private Path takeFile() throws IOException {
+        if (spareFiles.pollSpare() instanceof Path spare) {
+            return spare;
+        }
+        // Appends have outrun the background thread, or the disk is nearly full.
+        Path file = space.runWrite(spareFiles::createFile, this::reclaimSpace);
+        FileSync.syncPath(directory);
+        return file;
+    }
+
+    private void runWrite(boolean growsFile, LogSpace.FileWrite<?> write) throws IOException {
+        space.runWrite(() -> !growsFile || hasSpaceForSnapshot(), write, this::reclaimSpace);
+    }
+
+    /** A log that filled the volume could not store the snapshot that lets it shrink. A worker stops earlier than this. */
+    private boolean hasSpaceForSnapshot() {
+        Watermarks watermarks = space.getVolume().getWatermarks();
+        return space.getVolume().getFreeBytes()
+                >= watermarks.getFloorBytes() / 2
+                        + Math.min(snapshotFile.getStateBytes(), watermarks.getReserveBytes() / 8);
+    }
+
+    /** The owner's call of {@link #truncatePrefix} would come only after the append that is waiting. */
+    private void reclaimSpace() throws IOException {
+        truncatePrefix(Math.min(snapshotFile.getLastEntry().index(), lastEntry.index()));
+        spareFiles.deleteSpares();
     }
 
     private void publishEntry(StoredEntry entry) {

@@ -2,6 +2,7 @@ package dev.tidemark.log.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.FileSync;
+import dev.tidemark.core.disk.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Supplies files whose blocks are already written, because fdatasync on such a file needs no file system journal
@@ -36,6 +38,7 @@ final class SpareFiles implements AutoCloseable {
 
     private final Path directory;
     private final int segmentBytes;
+    private final Volume volume;
     private final Queue<Path> spares = new ConcurrentLinkedQueue<>();
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-spare-files").daemon().factory());
@@ -46,7 +49,12 @@ final class SpareFiles implements AutoCloseable {
         void run() throws IOException;
     }
 
-    SpareFiles(Path directory, int segmentBytes) {
+    private interface FileInitializer {
+        void initializeFile(FileChannel channel) throws IOException;
+    }
+
+    SpareFiles(Path directory, int segmentBytes, Volume volume) {
+        this.volume = volume;
         this.directory = directory;
         this.segmentBytes = segmentBytes;
     }
@@ -65,11 +73,23 @@ final class SpareFiles implements AutoCloseable {
         fillFile(Duration.ZERO);
     }
 
-    /** Returns a spare file, or an empty one if appends have outrun the background thread. */
-    Path takeFile() throws IOException {
+    /** Returns a spare file or null, and prepares the next one. */
+    @Nullable
+    Path pollSpare() {
         Path file = spares.poll();
         runInBackground(() -> fillFile(FILL_PAUSE));
-        return file != null ? file : createFile();
+        return file;
+    }
+
+    void deleteSpares() throws IOException {
+        for (Path file = spares.poll(); file != null; file = spares.poll()) {
+            Files.delete(file);
+        }
+    }
+
+    /** Returns an empty file, whose name is not durable yet. */
+    Path createFile() throws IOException {
+        return Files.createFile(createFileName());
     }
 
     /** Closes {@code segment} and recycles or deletes its file in the background. */
@@ -77,11 +97,10 @@ final class SpareFiles implements AutoCloseable {
         runInBackground(() -> {
             segment.close();
             if (isReusable(segment.getFile())) {
-                try (FileChannel channel = FileIo.openChannel(segment.getFile())) {
+                prepareFile(segment.getFile(), channel -> {
                     FileIo.writeFully(channel, ByteBuffer.allocate(Segment.HEADER_BYTES), 0);
                     channel.force(false);
-                }
-                spares.add(segment.getFile());
+                });
             } else {
                 Files.delete(segment.getFile());
             }
@@ -98,21 +117,14 @@ final class SpareFiles implements AutoCloseable {
         return spares.size() < MAX_SPARE_COUNT && Files.size(file) == segmentBytes;
     }
 
-    private Path createFile() throws IOException {
-        Path file = Files.createFile(directory.resolve(UUID.randomUUID() + SUFFIX));
-        FileSync.syncPath(directory);
-        return file;
-    }
-
     private void fillFile(Duration pause) throws IOException {
         if (isClosed
                 || spares.size() >= MIN_SPARE_COUNT
-                || directory.toFile().getUsableSpace() < (long) MIN_FREE_SEGMENT_COUNT * segmentBytes) {
+                || volume.getFreeBytes() < (long) MIN_FREE_SEGMENT_COUNT * segmentBytes) {
             return;
         }
-        Path file = createFile();
         ByteBuffer zeros = ByteBuffer.allocateDirect(FILL_WRITE_BYTES);
-        try (FileChannel channel = FileIo.openChannel(file)) {
+        prepareFile(createFileName(), channel -> {
             for (int position = 0; position < segmentBytes && !isClosed; position += FILL_WRITE_BYTES) {
                 FileIo.writeFully(
                         channel, zeros.clear().limit(Math.min(FILL_WRITE_BYTES, segmentBytes - position)), position);
@@ -122,8 +134,26 @@ final class SpareFiles implements AutoCloseable {
                 }
             }
             channel.force(true);
+        });
+    }
+
+    /** The log needs no spare, so a lack of space only deletes {@code file}. */
+    private void prepareFile(Path file, FileInitializer initializer) throws IOException {
+        try (FileChannel channel = FileIo.openChannel(file)) {
+            initializer.initializeFile(channel);
+        } catch (IOException failure) {
+            if (!volume.isSpaceError(failure)) {
+                throw failure;
+            }
+            Files.deleteIfExists(file);
+            return;
         }
+        FileSync.syncPath(directory);
         adoptFile(file);
+    }
+
+    private Path createFileName() {
+        return directory.resolve(UUID.randomUUID() + SUFFIX);
     }
 
     private void runInBackground(FileTask task) {

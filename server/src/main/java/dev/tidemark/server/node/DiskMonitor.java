@@ -93,6 +93,9 @@ final class DiskMonitor implements AutoCloseable {
 
     /** Returns what a lack of space prevents, or an empty string. */
     String describeShortage() {
+        if (log != null && log.isWaitingForSpace()) {
+            return "its log replica waits for disk space";
+        }
         if (report.worker() instanceof DiskReport.WorkerStatus status
                 && !status.usage().exhaustedPartitions().isEmpty()) {
             return "its disk is too full for some of its partitions";

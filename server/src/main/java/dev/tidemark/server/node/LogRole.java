@@ -150,6 +150,10 @@ final class LogRole implements ControlledLog, AutoCloseable {
         sequencer.setDiskLimits(limits);
     }
 
+    boolean isWaitingForSpace() {
+        return log.isWaitingForSpace();
+    }
+
     long getSizeBytes() {
         return log.getStatus().sizeBytes();
     }

@@ -125,14 +125,21 @@ public final class RetainedCheckpoints {
             Path link = directory.resolve(MANIFEST_PREFIX + logReplica.getKey());
             Path nextLink = directory.resolve(link.getFileName() + NEXT_SUFFIX);
             links.addAll(List.of(link, nextLink));
-            hasAdvanced |= advanceLinks(link, nextLink, logReplica.getValue());
+            Manifest previous = manifestsByLink.get(link);
+            try {
+                advanceLinks(link, nextLink, logReplica.getValue());
+            } catch (IOException failure) {
+                // A new name can need a block of the directory. The next call tries again.
+                if (!Volume.ofFileSystem(directory).isSpaceError(failure)) {
+                    throw failure;
+                }
+            }
+            hasAdvanced |= manifestsByLink.get(link) != previous;
         }
         return links;
     }
 
-    /** Returns whether {@code link} has advanced. */
-    private boolean advanceLinks(Path link, Path nextLink, long logTimestamp) throws IOException {
-        Manifest previous = manifestsByLink.get(link);
+    private void advanceLinks(Path link, Path nextLink, long logTimestamp) throws IOException {
         if (manifestsByLink.get(nextLink) instanceof Manifest next && next.timestamp() <= logTimestamp) {
             if (Files.exists(nextLink)) {
                 Files.move(nextLink, link, StandardCopyOption.REPLACE_EXISTING);
@@ -148,7 +155,6 @@ public final class RetainedCheckpoints {
             createMissingLink(currentLink, Manifest.getFile(directory).path());
             manifestsByLink.put(currentLink, current);
         }
-        return manifestsByLink.get(link) != previous;
     }
 
     /**

@@ -81,7 +81,7 @@ public final class DiskSpace {
         try {
             write.run();
         } catch (IOException failure) {
-            if (volume.isSpaceError(failure) && getFreeBytes() < watermarks.getMarginBytes()) {
+            if (volume.isSpaceError(failure)) {
                 throw new DiskFullException(path, getFreeBytes(), failure);
             }
             throw failure;

@@ -27,4 +27,14 @@ class DiskSpaceTest {
         assertThatThrownBy(() -> space.runWrite(directory, 1, () -> Files.write(Path.of("/dev/full"), new byte[1])))
                 .isInstanceOf(DiskFullException.class);
     }
+
+    /** The file system lacks inodes, the user has a quota, or another program has deleted its files since the write. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void diskIsFullAfterALackOfSpaceWhateverItReportsAsFree(@TempDir Path directory) {
+        DiskSpace space = new DiskSpace(new TestVolume(directory));
+
+        assertThatThrownBy(() -> space.runWrite(directory, 1, () -> Files.write(Path.of("/dev/full"), new byte[1])))
+                .isInstanceOf(DiskFullException.class);
+    }
 }
