@@ -1,5 +1,6 @@
 package dev.tidemark.server.archive;
 
+import software.amazon.awssdk.utils.Md5Utils;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -24,10 +25,16 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Stores objects in a bucket of an S3-compatible server. */
 final class S3Store implements ObjectStore {
+    /** A request that hangs is repeated before the controller replaces the archiver, which would discard a running base backup. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(12);
+
+    /** No socket timeout covers sending, so an upload gets the time that it needs at this rate. */
+    private static final int MIN_UPLOAD_BYTES_PER_SECOND = 64 << 10;
+
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = ATTEMPT_TIMEOUT.multipliedBy(3);
 
-    /** A download may share a slow link, so it fails mainly if no byte arrives for {@link #ATTEMPT_TIMEOUT}. */
+    /** A download may share a slow link, so it fails mainly if no byte arrives for {@link #SILENCE_TIMEOUT}. */
     private static final Duration DOWNLOAD_TIMEOUT = Duration.ofHours(1);
 
     /** With {@link #BACKOFF}, the attempts span 6 to 12 s. One request that fails discards a whole base backup. */
@@ -64,7 +71,7 @@ final class S3Store implements ObjectStore {
                         .apiCallTimeout(CALL_TIMEOUT)
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
                 .httpClientBuilder(Apache5HttpClient.builder()
-                        .socketTimeout(ATTEMPT_TIMEOUT)
+                        .socketTimeout(SILENCE_TIMEOUT)
                         .proxyConfiguration(ProxyConfiguration.builder()
                                 .useSystemPropertyValues(false)
                                 .useEnvironmentVariableValues(false)
@@ -74,8 +81,15 @@ final class S3Store implements ObjectStore {
 
     @Override
     public void writeObject(String key, byte[] contents) throws IOException {
-        callServer(() ->
-                client.putObject(request -> request.bucket(bucket).key(prefix + key), RequestBody.fromBytes(contents)));
+        Duration timeout = ATTEMPT_TIMEOUT.plusSeconds(contents.length / MIN_UPLOAD_BYTES_PER_SECOND);
+        callServer(() -> client.putObject(
+                request -> request.bucket(bucket)
+                        .key(prefix + key)
+                        // A bucket with Object Lock refuses an upload without a checksum.
+                        .contentMD5(Md5Utils.md5AsBase64(contents))
+                        .overrideConfiguration(timeouts ->
+                                timeouts.apiCallTimeout(timeout.multipliedBy(3)).apiCallAttemptTimeout(timeout)),
+                RequestBody.fromBytes(contents)));
     }
 
     @Override

@@ -1,5 +1,14 @@
 package dev.tidemark.server.archive;
 
+import dev.tidemark.commit.control.ArchiveStatus;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
+import java.time.Duration;
+import java.nio.charset.StandardCharsets;
+import java.io.IOException;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpExchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -13,15 +22,53 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class S3StoreTest {
+    @TempDir
+    Path directory;
+
+    private final AtomicInteger requestCount = new AtomicInteger();
+
     @Test
-    void uploadToTheArchiveOutlastsBriefServerErrors(@TempDir Path directory) throws Exception {
+    void uploadToTheArchiveOutlastsBriefServerErrors() throws Exception {
         int errorCount = 6;
-        AtomicInteger requestCount = new AtomicInteger();
+
+        uploadObject(exchange -> sendStatus(exchange, requestCount.get() <= errorCount ? 503 : 200));
+
+        assertThat(requestCount).hasValue(errorCount + 1);
+    }
+
+    @Test
+    void uploadHasTheChecksumThatObjectLockRequires() throws Exception {
+        List<String> checksums = new CopyOnWriteArrayList<>();
+
+        uploadObject(exchange -> {
+            checksums.add(exchange.getRequestHeaders().getFirst("Content-MD5"));
+            sendStatus(exchange, 200);
+        });
+
+        assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+    }
+
+    /** The server answers the first request only when the controller would have replaced the archiver. */
+    @Test
+    void uploadThatHangsIsRepeatedBeforeTheArchiverIsReplaced() throws Exception {
+        uploadObject(exchange -> {
+            if (requestCount.get() == 1) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(ArchiveStatus.PROGRESS_TIMEOUT_MILLIS));
+            }
+            sendStatus(exchange, 200);
+        });
+
+        assertThat(requestCount).hasValue(2);
+    }
+
+    private void uploadObject(HttpHandler handler) throws Exception {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setExecutor(Thread::startVirtualThread);
         server.createContext("/", exchange -> {
             try (exchange) {
                 exchange.getRequestBody().readAllBytes();
-                exchange.sendResponseHeaders(requestCount.incrementAndGet() <= errorCount ? 503 : 200, -1);
+                requestCount.incrementAndGet();
+                handler.handle(exchange);
             }
         });
         server.start();
@@ -29,10 +76,13 @@ class S3StoreTest {
         Path credentials =
                 Files.writeString(directory.resolve("credentials"), "access-key-id=test\nsecret-access-key=test\n");
         try (ObjectStore store = new ArchiveLocation.Bucket(url, credentials).openStore()) {
-            store.writeObject("part", new byte[100]);
-            assertThat(requestCount).hasValue(errorCount + 1);
+            store.writeObject("part", "abc".getBytes(StandardCharsets.UTF_8));
         } finally {
             server.stop(0);
         }
+    }
+
+    private static void sendStatus(HttpExchange exchange, int status) throws IOException {
+        exchange.sendResponseHeaders(status, -1);
     }
 }
