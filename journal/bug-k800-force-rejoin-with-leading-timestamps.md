@@ -29,7 +29,7 @@ The wait showed a further hazard. A snapshot between the election and the first 
 
 **Cost.** An override takes 10 s longer if a node or the archive does not answer. A cluster that has had one keeps three numbers in its state and in each response of the leader.
 
-**Remaining.** If every node that has seen a lost timestamp is down or restarted without its data, a client's `AS OF` that timestamp reads the new history. Nothing can know it then.
+**Remainders** were [K935](bug-k935-two-overrides-break-archive.md) and [K1011](bug-k1011-override-without-answers.md).
 
 **Tests.** `OverrideSimulationTest`, `ArchiveSimulationTest`, `SequencerServiceTest`, `LostTimestampSearchTest`, `OverrideFenceTest`, `SharedFollowerTest` and `WorkerRecoveryTest`. The planted bugs are `override-*`.
 Real nodes with a shifted clock passed with a running, a paused, a stopped and an emptied worker, and with an archive.

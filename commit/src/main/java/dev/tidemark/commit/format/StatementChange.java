@@ -62,6 +62,11 @@ public record StatementChange(
                 header.part());
     }
 
+    /** Returns the id of the table that any row of {@link SystemTables#STATEMENT_CHANGES} describes. */
+    public static int decodeTableId(Row row) {
+        return ChangeHeader.decode(row.getLong(2)).tableId();
+    }
+
     static @Nullable Bytes encodeRow(@Nullable Row row) {
         return row == null ? null : Bytes.wrap(row.getEncoded());
     }

@@ -177,9 +177,19 @@ public final class SlotClient {
         }
     }
 
-    /** Returns the timestamp after which a subscription to {@code tableIds} starts: {@code requestedTimestamp}, or else the slot's. */
+    /**
+     * Returns the timestamp after which a subscription to {@code tableIds} starts: {@code requestedTimestamp}, or else the slot's.
+     *
+     * @param definedTimestamp since when the names of the query have their meaning. A snapshot is taken no earlier unless that is requested,
+     *     and {@code Subscription} refuses any earlier start.
+     */
     public long findSubscriptionStart(
-            String name, Set<Integer> tableIds, @Nullable Long requestedTimestamp, Cancellation cancellation) {
+            String name,
+            Set<Integer> tableIds,
+            @Nullable Long requestedTimestamp,
+            long definedTimestamp,
+            boolean sendsSnapshot,
+            Cancellation cancellation) {
         SlotReport report = fetchReport(cancellation);
         Slot slot = report.getSlot(name);
         slot.checkValid();
@@ -191,9 +201,10 @@ public final class SlotClient {
                     "replication slot \"%s\" has advanced to timestamp %d"
                             .formatted(name, slot.restart().timestamp()));
         }
+        long heldTimestamp = Math.max(timestamp, definedTimestamp);
         Map<Integer, Long> holds = report.feed().computeHolds(slot);
         for (int tableId : tableIds) {
-            if (holds.getOrDefault(tableId, Long.MAX_VALUE) > timestamp) {
+            if (holds.getOrDefault(tableId, Long.MAX_VALUE) > heldTimestamp) {
                 throw SqlError.of(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "replication slot \"%s\" does not hold table \"%s\" at timestamp %d"
@@ -203,12 +214,12 @@ public final class SlotClient {
                                                         .getCatalog()
                                                         .getTable(tableId)
                                                         .name(),
-                                                timestamp))
+                                                heldTimestamp))
                         .withHint("A slot holds a table from the time that it is in one of the slot's publications.")
                         .toException();
             }
         }
-        return timestamp;
+        return sendsSnapshot && requestedTimestamp == null ? heldTimestamp : timestamp;
     }
 
     /** Returns a reader that starts at the restart point of the leased slot. */

@@ -25,6 +25,7 @@ import dev.tidemark.gateway.view.Subscription;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
+import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.copy.CopyReader;
 import dev.tidemark.sql.ddl.DdlPlan;
@@ -419,6 +420,9 @@ final class StatementExecutor {
                             subscribe.slotName(),
                             Subscription.collectTableIds(subscribe.plan()),
                             startTimestamp,
+                            RetiredNames.findLastChange(
+                                    subscribe.catalog(), compiled.planned().namedColumns()),
+                            subscribe.snapshot(),
                             resources.activity().getCancellation());
         }
         Subscription.Request request = new Subscription.Request(

@@ -1,6 +1,5 @@
 package dev.tidemark.server.archive;
 
-import software.amazon.awssdk.utils.Md5Utils;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Stores objects in a bucket of an S3-compatible server. */
 final class S3Store implements ObjectStore {

@@ -1,22 +1,22 @@
 package dev.tidemark.server.archive;
 
-import dev.tidemark.commit.control.ArchiveStatus;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
-import java.time.Duration;
-import java.nio.charset.StandardCharsets;
-import java.io.IOException;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpExchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.tidemark.commit.control.ArchiveStatus;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -152,8 +152,14 @@ public final class RetiredNames {
 
     /** Returns whether {@link #checkUnchangedSince} passes. */
     public static boolean isUnchangedSince(Catalog catalog, Map<Integer, Set<Integer>> namedColumns, long timestamp) {
+        return findLastChange(catalog, namedColumns) <= timestamp;
+    }
+
+    /** Returns the first timestamp for which {@link #checkUnchangedSince} passes. */
+    public static long findLastChange(Catalog catalog, Map<Integer, Set<Integer>> namedColumns) {
         return listNames(catalog, namedColumns).stream()
-                .allMatch(name -> catalog.retiredNames().getOrDefault(name, Long.MIN_VALUE) <= timestamp);
+                .mapToLong(name -> catalog.retiredNames().getOrDefault(name, Long.MIN_VALUE))
+                .reduce(Long.MIN_VALUE, Math::max);
     }
 
     /**

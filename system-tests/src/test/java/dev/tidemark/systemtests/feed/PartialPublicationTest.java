@@ -81,6 +81,23 @@ class PartialPublicationTest {
         assertThat(readChanges("everything")).containsExactly("D K1:null");
     }
 
+    /** The old and the new row of an update are logged apart, and are all that the transaction logs for the feed. */
+    @Test
+    void smallUpdateInALargeStatementIsSentAsAnUpdate() throws SQLException {
+        createDocks("PRIMARY KEY", 2, 0);
+        executeAll(
+                writer,
+                "CREATE TABLE manifests AS SELECT repeat('x', 1000000) AS note FROM generate_series(1, 38)",
+                "BEGIN",
+                "INSERT INTO docks VALUES (3, 'open')",
+                "WITH signed AS (UPDATE manifests SET note = note || '!') UPDATE docks SET note = 'closed'",
+                "COMMIT",
+                "DROP TABLE manifests");
+
+        assertThat(readChanges("upserts"))
+                .containsExactlyInAnyOrder("I N3:open", "U N1:closed", "U N2:closed", "U N3:closed");
+    }
+
     @Test
     void largeReloadSendsAnIdenticalRow() throws SQLException {
         createDocks("PRIMARY KEY", 2, 76);

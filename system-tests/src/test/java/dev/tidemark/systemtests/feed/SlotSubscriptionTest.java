@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** SUBSCRIBE through a slot delivers every event of an outbox. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -71,6 +73,32 @@ class SlotSubscriptionTest {
         assertThat(readChanges("SELECT o.id, payload FROM orders o LEFT JOIN outbox e ON o.id = e.order_id"))
                 .containsExactly("1 7 null", "1 7 placed", "-1 7 placed", "1 7 paid", "-1 7 paid");
         assertThat(readChanges("SELECT count(*) FROM outbox")).containsExactlyInAnyOrder("-1 0", "1 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER order_id TYPE text",
+                "ADD token uuid DEFAULT gen_random_uuid()",
+                "RENAME customer TO buyer; ALTER TABLE outbox RENAME buyer TO customer"
+            })
+    void snapshotStartsAfterDdlThatTheSubscriptionCannotResumeAcross(String alteration) throws SQLException {
+        executeAll(
+                connection,
+                "INSERT INTO outbox (id, customer) VALUES (1, 'ada')",
+                "UPDATE outbox SET customer = 'bob'");
+        for (String statement : ("ALTER TABLE outbox " + alteration).split(";", -1)) {
+            executeAll(connection, statement);
+        }
+        executeAll(
+                connection,
+                "BEGIN; INSERT INTO outbox (id, customer) VALUES (2, 'eve'); DELETE FROM outbox WHERE id = 2; COMMIT");
+
+        assertThatThrownBy(() -> readChanges("SELECT customer FROM outbox"))
+                .isInstanceOfSatisfying(
+                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("72000"));
+        assertThat(readChanges("SELECT customer FROM outbox", ", snapshot"))
+                .containsExactly("1 bob", "1 eve", "-1 eve");
     }
 
     @Test
@@ -163,10 +191,14 @@ class SlotSubscriptionTest {
 
     /** Returns the diff and the values of each row. */
     private List<String> readChanges(String query) throws SQLException {
+        return readChanges(query, "");
+    }
+
+    private List<String> readChanges(String query, String options) throws SQLException {
         return listRows(
                         connection,
-                        "SUBSCRIBE (%s) WITH (slot 'events') UP TO %d"
-                                .formatted(query, readLatestTimestamp(connection)))
+                        "SUBSCRIBE (%s) WITH (slot 'events'%s) UP TO %d"
+                                .formatted(query, options, readLatestTimestamp(connection)))
                 .stream()
                 .map(row -> String.join(" ", row.subList(2, row.size())))
                 .toList();

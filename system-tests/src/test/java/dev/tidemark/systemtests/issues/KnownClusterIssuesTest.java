@@ -2,14 +2,9 @@ package dev.tidemark.systemtests.issues;
 
 import static dev.tidemark.core.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.support.Polling;
 import dev.tidemark.systemtests.fixture.TestCluster;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -37,26 +32,6 @@ class KnownClusterIssuesTest {
 
                 allowFailure("K572", () -> KnownIssueFixture.assertSuccess(writer, "INSERT INTO tasks VALUES (1)"));
             }
-        }
-    }
-
-    /** Every write to {@code /dev/full} fails with ENOSPC. */
-    @Test
-    void nodeKeepsRunningWithoutSpaceForTheSnapshotOfItsLog() throws Exception {
-        try (TestCluster cluster = TestCluster.start(1);
-                Connection writer = cluster.connect()) {
-            LocalNode node = cluster.getLocalCluster().getNode(1);
-            Path link = Files.createSymbolicLink(node.getDataDirectory().resolve("full"), Path.of("/dev/full"));
-            Files.move(link, node.getDataDirectory().resolve("log/snapshot.tmp"), StandardCopyOption.ATOMIC_MOVE);
-
-            boolean hasExited = Polling.waitUntil(Duration.ofSeconds(20), () -> {
-                KnownIssueFixture.executeForSqlState(writer, "CREATE TABLE tasks (id int)", "DROP TABLE tasks");
-                return node.findProcess().isEmpty();
-            });
-
-            allowFailure(
-                    "K574",
-                    () -> assertThat(hasExited).as("the node has exited").isFalse());
         }
     }
 }

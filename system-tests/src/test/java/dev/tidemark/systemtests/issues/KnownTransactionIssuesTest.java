@@ -84,24 +84,6 @@ class KnownTransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    void subscriptionThroughASlotPassesARewrite() throws Exception {
-        executeAll(
-                client,
-                "CREATE TABLE notices (id int PRIMARY KEY, code int)",
-                "CREATE PUBLICATION notices FOR TABLE notices",
-                "SELECT tidemark.create_slot('notices', 'notices')",
-                "INSERT INTO notices VALUES (1, 1)",
-                "ALTER TABLE notices ALTER code TYPE text");
-        String subscription = "SUBSCRIBE (SELECT id FROM notices) WITH (slot 'notices', snapshot) UP TO "
-                + readLatestTimestamp(client);
-
-        String sqlState = executeForSqlState(client, subscription);
-        executeAll(client, "SELECT pg_drop_replication_slot('notices')");
-
-        expectFailure("K577", () -> assertThat(sqlState).isEqualTo(SUCCESS));
-    }
-
-    @Test
     void consumerBelowItsLimitCommitsAfterAnotherJobHasArrived() throws Exception {
         executeAll(
                 client,

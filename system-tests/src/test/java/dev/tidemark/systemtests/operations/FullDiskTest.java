@@ -6,9 +6,9 @@ import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Streams;
-import com.google.common.io.Files;
 import dev.tidemark.server.admin.NodeSummary;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.systemtests.views.ViewMetrics;
@@ -16,11 +16,16 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** Fills disks that the setting {@code max-disk-mb} limits, which needs no privilege. */
 class FullDiskTest {
@@ -137,6 +142,31 @@ class FullDiskTest {
         }
     }
 
+    /** Every write to {@code /dev/full} fails with ENOSPC. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void nodeKeepsRunningWithoutSpaceForTheSnapshotOfItsLog() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1);
+                Connection writer = cluster.connect()) {
+            Path directory = cluster.getLocalCluster().getNode(1).getDataDirectory();
+            Path link = directory.resolve("log/snapshot.tmp");
+            // The file exists while a snapshot is being written.
+            await().ignoreException(FileAlreadyExistsException.class)
+                    .until(() -> Files.createSymbolicLink(link, Path.of("/dev/full")), Files::isSymbolicLink);
+            TestCluster.waitUntil(
+                    "the log replica waits",
+                    () -> cluster.describeNodes().getFirst().detail().contains("waits for disk space"));
+            executeAll(writer, "CREATE TABLE docks (id int)");
+
+            Files.delete(link);
+
+            TestCluster.waitUntil(
+                    "the log replica has stored its snapshot",
+                    () -> cluster.describeNodes().getFirst().detail().isEmpty());
+            executeAll(writer, "CREATE TABLE tasks (id int)");
+        }
+    }
+
     /** Inserts the rows, and takes so much of the other space that no fluctuation lets writes resume. */
     private static void fillDisks(TestCluster cluster, Connection connection) {
         for (int firstId = 1; firstId < ROW_COUNT; firstId += BATCH_ROW_COUNT) {
@@ -175,7 +205,7 @@ class FullDiskTest {
     /** Returns the size of the files other than the ballast. */
     private static long measureUsedBytes(NodeSummary node) {
         File ballast = getBallast(node);
-        return Streams.stream(Files.fileTraverser().breadthFirst(ballast.getParentFile()))
+        return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(ballast.getParentFile()))
                 .filter(file -> file.isFile() && !file.equals(ballast))
                 .mapToLong(File::length)
                 .sum();

@@ -14,6 +14,7 @@ import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.RunDirectory;
 import dev.tidemark.worker.table.DeltaBatch;
+import dev.tidemark.worker.table.HeldStatementChanges;
 import dev.tidemark.worker.table.StoredTable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,7 @@ public final class PartitionReplica implements AutoCloseable {
     private final OpenStages stages;
     private final Checkpointer checkpointer;
     private final RetainedCheckpoints retainedCheckpoints;
+    private final HeldStatementChanges statementChanges = new HeldStatementChanges();
     private volatile long appliedTimestamp;
     private volatile Horizon horizon;
     private volatile boolean hasCompactionBacklog;
@@ -158,6 +160,9 @@ public final class PartitionReplica implements AutoCloseable {
     void measureSpace(SpaceMeter meter) {
         meter.setHorizon(horizon);
         tables.measureSpace(meter);
+        if (tables.getKeyspaces().get(HeldStatementChanges.KEYSPACE_ID) instanceof Keyspace history) {
+            statementChanges.measureSlots(history, horizon, meter::addHeldBytes);
+        }
     }
 
     /** Returns the table, or null if it has yet to be created. Throws {@link SqlException} if it has been dropped. */
@@ -300,6 +305,9 @@ public final class PartitionReplica implements AutoCloseable {
             tables.getKeyspaces().forEach((id, keyspace) -> {
                 Horizon keyspaceHorizon = tables.getHorizon(id, horizon);
                 Keyspace.Compaction compaction = keyspace.planCompaction(keyspaceHorizon);
+                if (compaction == null && id == HeldStatementChanges.KEYSPACE_ID) {
+                    compaction = statementChanges.planTask(keyspace, horizon);
+                }
                 if (compaction == null) {
                     compaction = keyspace.planHeldHistoryMerge(keyspaceHorizon, getSince());
                 }

@@ -2,6 +2,7 @@ package dev.tidemark.worker.partition;
 
 import dev.tidemark.commit.disk.HistoryUsage;
 import dev.tidemark.commit.disk.WorkerUsage;
+import dev.tidemark.sql.catalog.SystemTables;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
@@ -82,13 +83,18 @@ public final class SpaceMeter {
         }
     }
 
+    void addHeldBytes(String slotName, long byteCount) {
+        heldBytesBySlot.merge(slotName, byteCount, Long::sum);
+    }
+
     private void addHistory(StoredTable table, long timestamp, long byteCount) {
         if (byteCount > 0) {
             historyBytesByTimestamp.merge(timestamp, byteCount, Long::sum);
             horizon.getHolds().timestampsBySlot().forEach((slotName, heldTimestamps) -> {
-                if (timestamp <= horizon.since()
+                if (table.getId() != SystemTables.STATEMENT_CHANGES.id()
+                        && timestamp <= horizon.since()
                         && timestamp > heldTimestamps.getOrDefault(table.getId(), Long.MAX_VALUE)) {
-                    heldBytesBySlot.merge(slotName, byteCount, Long::sum);
+                    addHeldBytes(slotName, byteCount);
                 }
             });
         }

@@ -160,7 +160,11 @@ final class TableSet {
 
     /** Applies the sum of the staged updates in {@code chunks} like the changes of a small transaction. */
     void applyChunks(StoredTable table, List<Bytes> chunks, long timestamp) {
-        applyChanges(table, table.sumChunks(chunks, () -> recordDamage(table, timestamp)), timestamp);
+        if (table.storesRows()) {
+            applyChanges(table, table.sumChunks(chunks, () -> recordDamage(table, timestamp)), timestamp);
+        } else {
+            table.appendChunksToHistory(chunks, timestamp);
+        }
     }
 
     /** Returns the version of a checkpoint of the current state. */

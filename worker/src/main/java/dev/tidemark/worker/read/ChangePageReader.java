@@ -94,6 +94,10 @@ final class ChangePageReader {
                     since,
                     replica.findRetainedTable(tableId) == null ? Long.MAX_VALUE : replica.getTableSince(tableId));
         }
+        // The statements' changes of a table stay only for a slot that holds that table.
+        for (int tableId : request.publishedIds()) {
+            since = Math.max(since, replica.getTableSince(tableId));
+        }
         return since;
     }
 

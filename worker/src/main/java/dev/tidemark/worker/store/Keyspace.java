@@ -10,6 +10,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -407,6 +409,31 @@ public final class Keyspace {
         return merge == null ? null : createCompaction(merge, horizon);
     }
 
+    /** Returns a task that passes each entry of {@code layer} to {@code visitor} and then runs {@code completion}, unless the layer is unavailable. */
+    public @Nullable Compaction planLayerScan(Layer layer, Consumer<Cursor> visitor, Runnable completion) {
+        return planLayerTask(layer, 0, () -> {
+            LayerMerger.scanEntries(directory, layer, visitor);
+            completion.run();
+            cancelMerge(List.of(layer));
+        });
+    }
+
+    /** Returns a task that replaces {@code layer} by the result of {@link LayerMerger#copyEntries}, unless the layer or the space is unavailable. */
+    public @Nullable Compaction planLayerFilter(Layer layer, long outputBytes, Function<Cursor, byte[]> filter) {
+        return planLayerTask(
+                layer,
+                outputBytes,
+                () -> replaceLayers(List.of(layer), LayerMerger.copyEntries(directory, options, layer, filter)));
+    }
+
+    private synchronized @Nullable Compaction planLayerTask(Layer layer, long outputBytes, Runnable task) {
+        return !dropped
+                        && getStoredLayers().contains(layer)
+                        && planner.planLayerTask(layer, outputBytes) instanceof MergePlanner.Merge merge
+                ? createCompaction(merge, task)
+                : null;
+    }
+
     /** Returns how far the merges or the passes of range deletions are behind, for {@link BackgroundThrottle#updateLimit}. */
     public int getBacklogLevel() {
         return options.isTimeOrdered() || dropped
@@ -504,8 +531,17 @@ public final class Keyspace {
     }
 
     private Compaction createCompaction(MergePlanner.Merge merge, Horizon horizon) {
-        List<Layer> inputs = merge.inputs();
         RangeDeletions applied = deletions;
+        return createCompaction(
+                merge,
+                () -> replaceLayers(
+                        merge.inputs(),
+                        new LayerMerger(directory, options, horizon, applied)
+                                .mergeLayers(merge.inputs(), merge.discardsTombstones())));
+    }
+
+    private Compaction createCompaction(MergePlanner.Merge merge, Runnable task) {
+        List<Layer> inputs = merge.inputs();
         List<Run> inputRuns = inputs.stream()
                 .flatMap(layer -> layer.getRuns().stream())
                 .map(Run::retain)
@@ -513,10 +549,7 @@ public final class Keyspace {
         return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), () -> {
             try {
                 if (!dropped) {
-                    replaceLayers(
-                            inputs,
-                            new LayerMerger(directory, options, horizon, applied)
-                                    .mergeLayers(inputs, merge.discardsTombstones()));
+                    task.run();
                 }
             } catch (DiskFullException _) {
                 cancelMerge(inputs);

@@ -1,6 +1,8 @@
 package dev.tidemark.worker.store;
 
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites adjacent layers as one, without the versions that its horizon allows it to discard. */
@@ -49,6 +51,29 @@ final class LayerMerger {
                 }
             }
             return writer.finishLayer(layer.minTimestamp(), lastTimestamp, layer.purgeTimestamp());
+        }
+    }
+
+    /** Returns a copy of {@code layer} of a history, with the value that {@code filter} returns for each entry. An empty one omits the entry. */
+    static RunLayer copyEntries(
+            RunDirectory directory, KeyspaceOptions options, Layer layer, Function<Cursor, byte[]> filter) {
+        try (LayerWriter writer = new LayerWriter(directory, options.createFilter(layer.getEntryCount()))) {
+            scanEntries(directory, layer, entry -> {
+                byte[] value = filter.apply(entry);
+                if (value.length > 0) {
+                    entry.setValue(value);
+                    writer.appendEntry(entry, entry.timestamp);
+                }
+            });
+            return writer.finishLayer(layer.getMinTimestamp(), layer.getMaxTimestamp(), layer.getPurgeTimestamp());
+        }
+    }
+
+    static void scanEntries(RunDirectory directory, Layer layer, Consumer<Cursor> visitor) {
+        Cursor entries = layer.openCursor(0);
+        for (boolean found = entries.seek(Cursor.NO_BYTES); found; found = entries.next()) {
+            directory.checkOpen();
+            visitor.accept(entries);
         }
     }
 

@@ -80,6 +80,14 @@ final class MergePlanner {
                 : null;
     }
 
+    /** Reserves {@code layer} for a task that writes {@code outputBytes}, unless a merge has it or the disk lacks the space. */
+    @Nullable
+    Merge planLayerTask(Layer layer, long outputBytes) {
+        return !mergingLayers.contains(layer) && (outputBytes == 0 || directory.tryClaimSpace(outputBytes, true))
+                ? startMerge(List.of(layer), false, outputBytes)
+                : null;
+    }
+
     private @Nullable Merge planAdjacentMerge(List<Layer> adjacent, boolean includesOldest, Constraints constraints) {
         Horizon horizon = constraints.horizon();
         RangeDeletions deletions = constraints.deletions();

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -298,6 +299,30 @@ public final class StoredTable implements DeltaTarget {
      * {@code invalidSumListener}, and the changes leave the same rows as the sorted chunks would.
      */
     public List<RowChange> sumChunks(List<Bytes> chunks, Runnable invalidSumListener) {
+        List<RowChange> changes = new ArrayList<>();
+        forEachKeySum(chunks, (key, sums) -> addKeyChanges(key, sums, changes, invalidSumListener));
+        return changes;
+    }
+
+    /** Adds the sum of the staged updates in {@code chunks} to the history of a table without rows, in which a key may have any number of them. */
+    public void appendChunksToHistory(List<Bytes> chunks, long timestamp) {
+        ByteWriter diffList = new ByteWriter(128);
+        ByteWriter position = new ByteWriter(32);
+        forEachKeySum(chunks, (key, sums) -> {
+            diffList.reset();
+            for (Update sum : sums) {
+                if (sum.diff() != 0) {
+                    DiffList.write(diffList, sum.row().getEncoded(), sum.diff());
+                }
+            }
+            if (diffList.getLength() > 0) {
+                history.appendChange(key.getArray(), timestamp, diffList, position);
+            }
+        });
+    }
+
+    /** Passes {@code consumer} each key in ascending order, with the sum of its updates for each distinct row. */
+    private void forEachKeySum(List<Bytes> chunks, BiConsumer<Bytes, List<Update>> consumer) {
         List<KeyedUpdate> updates = new ArrayList<>();
         ByteWriter writer = new ByteWriter(24);
         for (ChunkCursor cursor = new ChunkCursor(this, chunks); cursor.next(); writer.reset()) {
@@ -306,19 +331,14 @@ public final class StoredTable implements DeltaTarget {
                     Bytes.wrap(writer.toByteArray()), new Update(cursor.copyEncodedRow(), cursor.getDiff())));
         }
         updates.sort(Comparator.comparing(KeyedUpdate::key));
-        List<RowChange> changes = new ArrayList<>(updates.size());
         for (int startIndex = 0, endIndex = 0; startIndex < updates.size(); startIndex = endIndex) {
             Bytes key = updates.get(startIndex).key();
             while (endIndex < updates.size() && updates.get(endIndex).key().equals(key)) {
                 endIndex++;
             }
-            addKeyChanges(
-                    key,
-                    sumUpdates(Lists.transform(updates.subList(startIndex, endIndex), KeyedUpdate::update)),
-                    changes,
-                    invalidSumListener);
+            consumer.accept(
+                    key, sumUpdates(Lists.transform(updates.subList(startIndex, endIndex), KeyedUpdate::update)));
         }
-        return changes;
     }
 
     private record KeyedUpdate(Bytes key, Update update) {}
