@@ -22,7 +22,10 @@ import dev.tidemark.gateway.cluster.LeaderCaller;
 import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.gateway.cluster.RetryPolicy;
 import dev.tidemark.gateway.coordinator.Coordinator;
+import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.UserDefinition;
+import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.value.FeedPositions;
 import dev.tidemark.sql.value.LsnFormat;
 import dev.tidemark.transport.Empty;
@@ -178,18 +181,15 @@ public final class SlotClient {
     }
 
     /**
-     * Returns the timestamp after which a subscription to {@code tableIds} starts: {@code requestedTimestamp}, or else the slot's.
-     *
-     * @param definedTimestamp since when the names of the query have their meaning. A snapshot is taken no earlier unless that is requested,
-     *     and {@code Subscription} refuses any earlier start.
+     * Returns the timestamp after which {@code subscribe} starts: {@code requestedTimestamp}, or else the slot's, but for a snapshot no earlier than
+     * {@code namedColumns} got their meaning. {@code Subscription} refuses a start before that.
      */
     public long findSubscriptionStart(
-            String name,
-            Set<Integer> tableIds,
+            Action.Subscribe subscribe,
+            Map<Integer, Set<Integer>> namedColumns,
             @Nullable Long requestedTimestamp,
-            long definedTimestamp,
-            boolean sendsSnapshot,
             Cancellation cancellation) {
+        String name = Objects.requireNonNull(subscribe.slotName());
         SlotReport report = fetchReport(cancellation);
         Slot slot = report.getSlot(name);
         slot.checkValid();
@@ -201,9 +201,9 @@ public final class SlotClient {
                     "replication slot \"%s\" has advanced to timestamp %d"
                             .formatted(name, slot.restart().timestamp()));
         }
-        long heldTimestamp = Math.max(timestamp, definedTimestamp);
+        long heldTimestamp = Math.max(timestamp, RetiredNames.findLastChange(subscribe.catalog(), namedColumns));
         Map<Integer, Long> holds = report.feed().computeHolds(slot);
-        for (int tableId : tableIds) {
+        for (int tableId : Plans.collectTableIds(subscribe.plan())) {
             if (holds.getOrDefault(tableId, Long.MAX_VALUE) > heldTimestamp) {
                 throw SqlError.of(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -219,7 +219,7 @@ public final class SlotClient {
                         .toException();
             }
         }
-        return sendsSnapshot && requestedTimestamp == null ? heldTimestamp : timestamp;
+        return subscribe.snapshot() && requestedTimestamp == null ? heldTimestamp : timestamp;
     }
 
     /** Returns a reader that starts at the restart point of the leased slot. */

@@ -25,7 +25,6 @@ import dev.tidemark.gateway.view.Subscription;
 import dev.tidemark.gateway.wire.MessageReader;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn;
-import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.copy.CopyOptions;
 import dev.tidemark.sql.copy.CopyReader;
 import dev.tidemark.sql.ddl.DdlPlan;
@@ -417,12 +416,9 @@ final class StatementExecutor {
             SlotClient.checkPrivilege(access.refreshUser());
             startTimestamp = services.slots()
                     .findSubscriptionStart(
-                            subscribe.slotName(),
-                            Subscription.collectTableIds(subscribe.plan()),
+                            subscribe,
+                            compiled.planned().namedColumns(),
                             startTimestamp,
-                            RetiredNames.findLastChange(
-                                    subscribe.catalog(), compiled.planned().namedColumns()),
-                            subscribe.snapshot(),
                             resources.activity().getCancellation());
         }
         Subscription.Request request = new Subscription.Request(

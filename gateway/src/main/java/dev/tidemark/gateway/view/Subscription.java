@@ -212,16 +212,6 @@ public final class Subscription implements UpdateCursor {
         }
     }
 
-    public static Set<Integer> collectTableIds(Plan plan) {
-        Set<Integer> tableIds = new TreeSet<>();
-        Plans.visitNodes(plan, node -> {
-            if (node instanceof Plan.Scan scan) {
-                tableIds.add(scan.tableId());
-            }
-        });
-        return tableIds;
-    }
-
     /** Returns, for each table, the read of the rows that any scan of it accepts. */
     private static List<ReadSpec> listInputs(Plan plan, StatementContext context) {
         Map<Integer, List<Expression>> filters = new TreeMap<>();

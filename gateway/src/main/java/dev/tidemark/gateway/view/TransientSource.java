@@ -63,10 +63,10 @@ final class TransientSource implements DataSource {
 
     /** Returns the tables of {@code plan} whose rows it neither aggregates nor ranks, which would give results that no commit has had. */
     static Set<Integer> selectTables(Plan plan) {
-        Set<Integer> tableIds = Subscription.collectTableIds(plan);
+        Set<Integer> tableIds = Plans.collectTableIds(plan);
         Plans.visitNodes(plan, node -> {
             if (node instanceof Plan.Aggregate || node instanceof Plan.TopK || node instanceof Plan.Ordinal) {
-                tableIds.removeAll(Subscription.collectTableIds(node));
+                tableIds.removeAll(Plans.collectTableIds(node));
             }
         });
         return tableIds;

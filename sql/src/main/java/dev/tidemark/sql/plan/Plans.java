@@ -45,6 +45,16 @@ public final class Plans {
         getInputs(plan).forEach(input -> visitNodes(input, visitor));
     }
 
+    public static Set<Integer> collectTableIds(Plan plan) {
+        Set<Integer> tableIds = new TreeSet<>();
+        visitNodes(plan, node -> {
+            if (node instanceof Plan.Scan scan) {
+                tableIds.add(scan.tableId());
+            }
+        });
+        return tableIds;
+    }
+
     /**
      * Returns whether evaluating {@code plan} may read a stored table. A view scan reads its stored copy even if its filter
      * has reduced its definition to no rows.

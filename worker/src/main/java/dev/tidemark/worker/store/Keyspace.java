@@ -10,7 +10,6 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -409,29 +408,12 @@ public final class Keyspace {
         return merge == null ? null : createCompaction(merge, horizon);
     }
 
-    /** Returns a task that passes each entry of {@code layer} to {@code visitor} and then runs {@code completion}, unless the layer is unavailable. */
-    public @Nullable Compaction planLayerScan(Layer layer, Consumer<Cursor> visitor, Runnable completion) {
-        return planLayerTask(layer, 0, () -> {
-            LayerMerger.scanEntries(directory, layer, visitor);
-            completion.run();
-            cancelMerge(List.of(layer));
-        });
-    }
-
-    /** Returns a task that replaces {@code layer} by the result of {@link LayerMerger#copyEntries}, unless the layer or the space is unavailable. */
-    public @Nullable Compaction planLayerFilter(Layer layer, long outputBytes, Function<Cursor, byte[]> filter) {
-        return planLayerTask(
-                layer,
-                outputBytes,
-                () -> replaceLayers(List.of(layer), LayerMerger.copyEntries(directory, options, layer, filter)));
-    }
-
-    private synchronized @Nullable Compaction planLayerTask(Layer layer, long outputBytes, Runnable task) {
-        return !dropped
-                        && getStoredLayers().contains(layer)
-                        && planner.planLayerTask(layer, outputBytes) instanceof MergePlanner.Merge merge
-                ? createCompaction(merge, task)
-                : null;
+    /** See {@link LayerTasks}. {@code task} returns the replacement of {@code layer}, or null to keep it. */
+    synchronized @Nullable Compaction planLayerTask(
+            Layer layer, long outputBytes, Function<RunDirectory, @Nullable RunLayer> task) {
+        MergePlanner.Merge merge =
+                !dropped && getStoredLayers().contains(layer) ? planner.planLayerTask(layer, outputBytes) : null;
+        return merge == null ? null : createCompaction(merge, task);
     }
 
     /** Returns how far the merges or the passes of range deletions are behind, for {@link BackgroundThrottle#updateLimit}. */
@@ -534,13 +516,11 @@ public final class Keyspace {
         RangeDeletions applied = deletions;
         return createCompaction(
                 merge,
-                () -> replaceLayers(
-                        merge.inputs(),
-                        new LayerMerger(directory, options, horizon, applied)
-                                .mergeLayers(merge.inputs(), merge.discardsTombstones())));
+                _ -> new LayerMerger(directory, options, horizon, applied)
+                        .mergeLayers(merge.inputs(), merge.discardsTombstones()));
     }
 
-    private Compaction createCompaction(MergePlanner.Merge merge, Runnable task) {
+    private Compaction createCompaction(MergePlanner.Merge merge, Function<RunDirectory, @Nullable RunLayer> task) {
         List<Layer> inputs = merge.inputs();
         List<Run> inputRuns = inputs.stream()
                 .flatMap(layer -> layer.getRuns().stream())
@@ -548,8 +528,10 @@ public final class Keyspace {
                 .toList();
         return new Compaction(inputs.stream().mapToLong(Layer::getByteCount).sum(), () -> {
             try {
-                if (!dropped) {
-                    task.run();
+                if (!dropped && task.apply(directory) instanceof RunLayer output) {
+                    replaceLayers(inputs, output);
+                } else {
+                    cancelMerge(inputs);
                 }
             } catch (DiskFullException _) {
                 cancelMerge(inputs);

@@ -10,6 +10,7 @@ import dev.tidemark.worker.store.DiffList;
 import dev.tidemark.worker.store.Horizon;
 import dev.tidemark.worker.store.Keyspace;
 import dev.tidemark.worker.store.Layer;
+import dev.tidemark.worker.store.LayerTasks;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -60,14 +61,18 @@ public final class HeldStatementChanges {
     private Keyspace.@Nullable Compaction planLayerTask(Keyspace history, Layer layer, Horizon horizon) {
         if (!(tableBytesByLayer.get(layer) instanceof Map<Integer, Long> tableBytes)) {
             Map<Integer, Long> counted = new HashMap<>();
-            return history.planLayerScan(
-                    layer, entry -> countTableBytes(entry, counted), () -> tableBytesByLayer.put(layer, counted));
+            return LayerTasks.planScan(
+                    history,
+                    layer,
+                    entry -> countTableBytes(entry, counted),
+                    () -> tableBytesByLayer.put(layer, counted));
         }
         double garbageShare =
                 computeShare(tableBytes, tableId -> horizon.getTableSince(tableId) >= layer.getMaxTimestamp());
         return garbageShare < MIN_GARBAGE_SHARE
                 ? null
-                : history.planLayerFilter(
+                : LayerTasks.planFilter(
+                        history,
                         layer,
                         (long) ((1 - garbageShare) * layer.getByteCount()),
                         entry -> selectNeededRows(entry, horizon));
