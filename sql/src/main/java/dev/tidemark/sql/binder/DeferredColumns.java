@@ -276,6 +276,10 @@ final class DeferredColumns {
                 .forEach(column -> rewriteProducer(column, mapper));
     }
 
+    boolean isSubquery(Column column) {
+        return producersById.get(column.index()) instanceof Producer producer && producer.isSubquery();
+    }
+
     /** Applies {@code mapper} to the expressions that produce {@code column}, if it is deferred. */
     void rewriteProducer(Column column, UnaryOperator<Expression> mapper) {
         Producer producer = producersById.get(column.index());

@@ -212,7 +212,13 @@ final class ExpressionBinder {
     }
 
     Expression compareRows(String operator, List<? extends Expression> left, List<? extends Expression> right) {
-        return RowComparisons.compareRows(operator, left, right, this::resolveOperator);
+        // PostgreSQL expands = and <> into comparisons of the columns too, but no other operator.
+        boolean isRewritten = left.size() > 1 && !operator.equals("=") && !operator.equals("<>");
+        return RowComparisons.compareRows(
+                operator,
+                isRewritten ? left.stream().map(scope::markRewrittenOperand).toList() : left,
+                right,
+                this::resolveOperator);
     }
 
     private Expression resolveOperator(String operator, Expression left, Expression right) {

@@ -1,5 +1,7 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.function.ConstantFolder;
+import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
@@ -21,15 +23,22 @@ record GroupedPredicates(ExpressionBinder binder) {
         /** See {@link Scope#markRewrittenOperand}. */
         REWRITTEN,
         /** The operand of a test that is bound to the negation of another one. */
-        NEGATED,
-        /** A key that equals another one, but names another output. */
-        REPEATED;
+        NEGATED;
 
         Expression markExpression(Expression value) {
+            return wrapExpression(value, ordinal() + 1);
+        }
+
+        /** Marks a key that equals {@code earlierCount} keys which name earlier outputs. */
+        static Expression markRepeatedKey(Expression key, int earlierCount) {
+            return wrapExpression(key, values().length + earlierCount);
+        }
+
+        private static Expression wrapExpression(Expression value, int nullCount) {
             if (value.type().equals(SqlType.UNKNOWN)) {
                 return value;
             }
-            List<Expression> nulls = Collections.nCopies(ordinal() + 1, new Expression.Constant(null, value.type()));
+            List<Expression> nulls = Collections.nCopies(nullCount, new Expression.Constant(null, value.type()));
             return new Expression.Coalesce(Relations.concat(nulls, List.of(value)), value.type());
         }
     }
@@ -47,24 +56,46 @@ record GroupedPredicates(ExpressionBinder binder) {
                         new Expression.Constant(test.value(), SqlType.BOOLEAN));
                 yield isNegated ? new Expression.Not(comparison) : comparison;
             }
-            // In PostgreSQL, IS NOT DISTINCT FROM is the negation of IS DISTINCT FROM.
-            case ExpressionNode.NotDistinct test -> {
-                Expression distinct = new Expression.Not(binder.bindNotDistinct(test));
-                yield isNegated ? distinct : new Expression.Not(distinct);
-            }
+            case ExpressionNode.NotDistinct test -> bindDistinctTest(test, isNegated);
             case ExpressionNode.Between between when isNegated -> bindNotBetween(between);
             case ExpressionNode.InList in -> bindInList(in, isNegated);
-            case ExpressionNode.Quantified all
-            when all.isAll() && !isNegated && SubqueryBinder.findQuantifiedQuery(all) == null ->
-                binder.getContext()
-                        .getFunctions()
-                        .resolveQuantifiedOperator(
-                                all.operator(),
-                                Marker.NEGATED.markExpression(binder.bind(all.left())),
-                                binder.bind(all.right()),
-                                true);
+            case ExpressionNode.Quantified test
+            when !isNegated && SubqueryBinder.findQuantifiedQuery(test) == null -> bindArrayComparison(test);
             default -> null;
         };
+    }
+
+    /** A comparison with the literal NULL is a test for NULL. Otherwise IS NOT DISTINCT FROM is the negation of IS DISTINCT FROM. */
+    private Expression bindDistinctTest(ExpressionNode.NotDistinct test, boolean isDistinct) {
+        if (isNullLiteral(test.left()) || isNullLiteral(test.right())) {
+            Expression operand = binder.bind(isNullLiteral(test.right()) ? test.left() : test.right());
+            return isDistinct
+                    ? Predicates.createIsNotNull(Marker.REWRITTEN.markExpression(operand))
+                    : new Expression.IsNull(operand);
+        }
+        Expression distinct = Predicates.combineDisjuncts(
+                Relations.mapAll(Expressions.splitConjuncts(binder.bindNotDistinct(test)), Expression.Not::new));
+        return isDistinct ? distinct : new Expression.Not(distinct);
+    }
+
+    private static boolean isNullLiteral(ExpressionNode node) {
+        return node instanceof ExpressionNode.Literal literal && literal.value() == null;
+    }
+
+    /** Constant elements are folded, so that {@code ARRAY[1, 2]}, {@code '{1,2}'} and a list of IN are the same array. */
+    private Expression bindArrayComparison(ExpressionNode.Quantified test) {
+        Expression left = binder.bind(test.left());
+        Expression array = binder.bind(test.right());
+        return binder.getContext()
+                .getFunctions()
+                .resolveQuantifiedOperator(
+                        test.operator(),
+                        test.isAll() ? Marker.NEGATED.markExpression(left) : left,
+                        array instanceof Expression.Tuple tuple
+                                        && tuple.elements().stream().allMatch(Expression.Constant.class::isInstance)
+                                ? ConstantFolder.foldConstants(array)
+                                : array,
+                        test.isAll());
     }
 
     private Expression bindNotBetween(ExpressionNode.Between between) {

@@ -1,5 +1,9 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.logical.Predicates;
+import dev.tidemark.sql.function.Casts;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -26,12 +30,15 @@ import java.util.Set;
 
 /** Collects the aggregates of one SELECT, and rewrites the expressions that are evaluated after grouping. */
 final class Grouping {
+    private static final Set<SqlType> INTEGER_TYPES = Set.of(SqlType.INT2, SqlType.INT4, SqlType.INT8);
+
     private final BindContext context;
     private final DeferredColumns deferred;
     private final FromBinder.Source source;
     private final Map<AggregateCall, Column> aggregates = new LinkedHashMap<>();
     private final Map<Expression, Column> keysByExpression = new LinkedHashMap<>();
     private final Map<List<Expression>, Column> groupingCalls = new LinkedHashMap<>();
+    private final Map<Expression, Expression> keysByGroupingArgument = new HashMap<>();
     private final RepeatedKeys repeatedKeys;
 
     /** The keys that a copy inside an expression stands for. As in PostgreSQL, an uncorrelated subquery counts as a constant. */
@@ -89,7 +96,15 @@ final class Grouping {
 
     /** Returns the key that {@code argument} of GROUPING names. */
     private Expression resolveKey(Expression argument) {
-        return findOriginalKey(resolveConstantKey(argument));
+        Expression key = findOriginalKey(resolveConstantKey(argument));
+        return keysByGroupingArgument.getOrDefault(key, key);
+    }
+
+    /** Makes {@code argument} of GROUPING name {@code key}, which is one of several keys that equal it. */
+    void setGroupingArgument(Expression argument, Expression key) {
+        if (!key.equals(argument)) {
+            keysByGroupingArgument.put(argument, key);
+        }
     }
 
     /** Returns the column of the constant key that the sort or partition key {@code argument} repeats, or else {@code argument}. */
@@ -157,6 +172,9 @@ final class Grouping {
     Expression rewrite(Expression expression) {
         Expression original = findOriginalKey(expression);
         Column key = keysByExpression.get(varyingKeys.contains(original) ? original : expression);
+        if (key == null && sets.size() > 1) {
+            key = findEquivalentKey(expression);
+        }
         if (key != null && !ColumnSets.readsNoColumn(expression)) {
             return key;
         }
@@ -181,9 +199,70 @@ final class Grouping {
                     .map(set -> Relations.<Expression>concat(set, List.of(column)))
                     .toList();
         } else if (rewrittenIds.add(column.index())) {
-            deferred.rewriteProducer(column, this::rewrite);
+            deferred.rewriteProducer(
+                    column, sets.size() > 1 && deferred.isSubquery(column) ? this::rewriteInSubquery : this::rewrite);
         }
         return column;
+    }
+
+    /** PostgreSQL takes {@code NOT a = b} for {@code a <> b}, and an implicit conversion of an integer for the explicit one. */
+    private @Nullable Column findEquivalentKey(Expression expression) {
+        Expression normalized = normalizeKey(expression);
+        return keysByExpression.entrySet().stream()
+                .filter(entry -> normalizeKey(entry.getKey()).equals(normalized))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Expression normalizeKey(Expression expression) {
+        return switch (expression) {
+            case Expression.Not(Expression.Comparison test)
+            when !keysByExpression.containsKey(test) -> Expressions.combineConjuncts(Predicates.normalize(expression));
+            case Expression.Call call
+            when Casts.isCast(call)
+                    && INTEGER_TYPES.contains(call.arguments().getFirst().type())
+                    && !INTEGER_TYPES.contains(call.type()) ->
+                new Expression.Call("", call.arguments().subList(0, 1), call.type());
+            default -> expression;
+        };
+    }
+
+    /**
+     * Returns the HAVING condition {@code having} over the groups. PostgreSQL evaluates a conjunct without a subquery before grouping if
+     * every set has its keys, and then takes the one of several equal keys that GROUPING names.
+     */
+    Expression rewriteFilter(Expression having) {
+        Expression filter = rewrite(having);
+        Map<Integer, Expression> replacements = new HashMap<>();
+        keysByGroupingArgument.forEach((argument, key) -> {
+            if (!deferred.hasOwnValues(argument)) {
+                replacements.put(getKeyColumn(argument).index(), getKeyColumn(key));
+            }
+        });
+        if (replacements.isEmpty()) {
+            return filter;
+        }
+        return Expressions.combineConjuncts(Relations.mapAll(Expressions.splitConjuncts(filter), conjunct -> {
+            Expression replaced = ColumnSets.substituteColumns(conjunct, replacements);
+            return sets.stream()
+                            .allMatch(set -> !Expressions.containsNode(
+                                    replaced, node -> node instanceof Column column && !getKeyColumns(set).contains(column)))
+                    ? replaced
+                    : conjunct;
+        }));
+    }
+
+    /** As in PostgreSQL, a subquery reads the keys that are columns, and not a key that it computes from those. */
+    private Expression rewriteInSubquery(Expression expression) {
+        boolean readsUngroupedColumn = Expressions.containsNode(
+                expression,
+                node -> node instanceof Column column
+                        && inputIds.get(column.index())
+                        && !keysByExpression.containsKey(column));
+        return expression instanceof Column || readsUngroupedColumn
+                ? rewrite(expression)
+                : Expressions.mapChildren(expression, this::rewriteInSubquery);
     }
 
     /** Returns the groups, after all expressions have been rewritten. */
@@ -213,10 +292,11 @@ final class Grouping {
     }
 
     private List<Column> getKeyColumns(List<Expression> set) {
-        return set.stream()
-                .map(key -> Objects.requireNonNull(keysByExpression.get(key)))
-                .distinct()
-                .toList();
+        return set.stream().map(this::getKeyColumn).distinct().toList();
+    }
+
+    private Column getKeyColumn(Expression key) {
+        return Objects.requireNonNull(keysByExpression.get(key));
     }
 
     /** Each result has one bit for each argument, which is 1 unless that is among the keys of {@code set}. */

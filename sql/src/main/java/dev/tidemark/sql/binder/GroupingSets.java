@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.binder.GroupingSetKeys.Key;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.expression.Expression;
@@ -18,9 +19,9 @@ final class GroupingSets {
     /** Each set reads the input again. */
     private static final int MAX_SET_COUNT = 256;
 
-    private final Function<ExpressionNode, Expression> keyBinder;
+    private final Function<ExpressionNode, Key> keyBinder;
 
-    GroupingSets(Function<ExpressionNode, Expression> keyBinder) {
+    GroupingSets(Function<ExpressionNode, Key> keyBinder) {
         this.keyBinder = keyBinder;
     }
 
@@ -55,11 +56,11 @@ final class GroupingSets {
     }
 
     /** Returns the sets of a GROUP BY clause with {@code items}. A plain one has a single set. */
-    List<List<Expression>> expandClause(List<ExpressionNode> items) {
+    List<List<Key>> expandClause(List<ExpressionNode> items) {
         return multiplySets(items.stream().map(this::expandItem).toList());
     }
 
-    private List<List<Expression>> expandItem(ExpressionNode item) {
+    private List<List<Key>> expandItem(ExpressionNode item) {
         if (!(item instanceof ExpressionNode.Call call) || call.name().schema() != null) {
             return List.of(bindKeys(item));
         }
@@ -70,35 +71,35 @@ final class GroupingSets {
                         .flatMap(element -> expandItem(element).stream())
                         .toList());
             case "rollup" -> {
-                List<List<Expression>> sets = new ArrayList<>(List.of(List.of()));
+                List<List<Key>> sets = new ArrayList<>(List.of(List.of()));
                 elements.forEach(
                         element -> checkCount(sets).addFirst(Relations.concat(sets.getFirst(), bindKeys(element))));
                 yield sets;
             }
             case "cube" ->
                 multiplySets(elements.stream()
-                        .map(element -> List.of(bindKeys(element), List.<Expression>of()))
+                        .map(element -> List.of(bindKeys(element), List.<Key>of()))
                         .toList());
             default -> List.of(bindKeys(item));
         };
     }
 
-    private List<Expression> bindKeys(ExpressionNode element) {
+    private List<Key> bindKeys(ExpressionNode element) {
         return (element instanceof ExpressionNode.RowConstructor row ? row.elements() : List.of(element))
                 .stream().map(keyBinder).toList();
     }
 
-    private static List<List<Expression>> multiplySets(List<List<List<Expression>>> factors) {
-        List<List<Expression>> product = List.of(List.of());
-        for (List<List<Expression>> factor : factors) {
+    private static List<List<Key>> multiplySets(List<List<List<Key>>> factors) {
+        List<List<Key>> product = List.of(List.of());
+        for (List<List<Key>> factor : factors) {
             product = checkCount(product.stream()
-                    .flatMap(left -> factor.stream().map(right -> Relations.<Expression>concat(left, right)))
+                    .flatMap(left -> factor.stream().map(right -> Relations.<Key>concat(left, right)))
                     .toList());
         }
         return product;
     }
 
-    private static List<List<Expression>> checkCount(List<List<Expression>> sets) {
+    private static List<List<Key>> checkCount(List<List<Key>> sets) {
         if (sets.size() > MAX_SET_COUNT) {
             throw new SqlException(
                     SqlState.STATEMENT_TOO_COMPLEX, "too many grouping sets present (maximum " + MAX_SET_COUNT + ")");

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -33,6 +34,7 @@ final class SelectBinder {
     private final Grouping grouping;
     private final Windows windows;
     private final RepeatedKeys repeatedKeys;
+    private final GroupingSetKeys setKeys = new GroupingSetKeys();
     private final boolean hasGroupingSets;
     private Relation relation;
     private List<Expression> outputs = List.of();
@@ -85,6 +87,9 @@ final class SelectBinder {
         distinctKeys = select.distinctOn().stream()
                 .map(node -> list.bindKey(node, "DISTINCT ON", false, binder, interner))
                 .toList();
+        if (distinctKeys.isEmpty()) {
+            order = AggregateCall.mapOrder(order, setKeys::resolveSortKey);
+        }
         if (select.groupBy() != null || select.having() != null || grouping.hasAggregates()) {
             applyGrouping(sets != null ? sets : bindGroupBy(list), having);
         }
@@ -115,40 +120,30 @@ final class SelectBinder {
         ExpressionBinder binder = new ExpressionBinder(
                 context, scope.withGroupingSets(hasGroupingSets), Clause.createRowClause("GROUP BY", deferred));
         SelectList list = items.withOutputs(outputs);
-        Map<Expression, List<Integer>> outputIndexesByKey = new HashMap<>();
-        return new GroupingSets(node -> {
-                    Expression key = list.bindKey(node, "GROUP BY", true, binder, repeatedKeys::intern);
-                    if (!hasGroupingSets) {
-                        return key;
-                    }
-                    int namedIndex = list.findOutputIndex(node, "GROUP BY", true, binder);
-                    return ColumnSets.readsNoColumn(key)
-                            ? replaceConstantKey(key, list, namedIndex)
-                            : separateKey(
-                                    key,
-                                    namedIndex >= 0
-                                            ? namedIndex
-                                            : list.outputs().indexOf(key),
-                                    outputIndexesByKey.computeIfAbsent(key, _ -> new ArrayList<>()));
-                })
+        List<List<GroupingSetKeys.Key>> sets = new GroupingSets(node -> bindGroupKey(node, list, binder))
                 .expandClause(Objects.requireNonNullElse(select.groupBy(), List.of()));
+        outputs = setKeys.separateOutputs(outputs, grouping);
+        return sets.stream()
+                .map(set -> set.stream()
+                        .map(key -> key.outputIndex() < 0 ? key.value() : outputs.get(key.outputIndex()))
+                        .toList())
+                .toList();
     }
 
-    /**
-     * As in PostgreSQL, equal keys that name different outputs are different keys. Returns the one for the output at {@code index}.
-     *
-     * @param namedIndexes those of the outputs that {@code key} has named so far
-     */
-    private Expression separateKey(Expression key, int index, List<Integer> namedIndexes) {
-        if (!namedIndexes.contains(index)) {
-            namedIndexes.add(index);
-            if (namedIndexes.size() > 1) {
-                Expression previous = outputs.get(namedIndexes.get(namedIndexes.size() - 2));
-                outputs = new ArrayList<>(outputs);
-                outputs.set(index, GroupedPredicates.Marker.REPEATED.markExpression(previous));
-            }
+    private GroupingSetKeys.Key bindGroupKey(ExpressionNode node, SelectList list, ExpressionBinder binder) {
+        Expression key = list.bindKey(node, "GROUP BY", true, binder, repeatedKeys::intern);
+        if (!hasGroupingSets) {
+            return new GroupingSetKeys.Key(key, -1);
         }
-        return index < 0 ? key : outputs.get(index);
+        int namedIndex = list.findOutputIndex(node, "GROUP BY", true, binder);
+        if (ColumnSets.readsNoColumn(key)) {
+            return new GroupingSetKeys.Key(replaceConstantKey(key, list, namedIndex), -1);
+        }
+        int index = namedIndex >= 0 ? namedIndex : list.outputs().indexOf(key);
+        if (index >= 0) {
+            setKeys.addKey(repeatedKeys.intern(key), index);
+        }
+        return new GroupingSetKeys.Key(key, index);
     }
 
     /**
@@ -179,7 +174,7 @@ final class SelectBinder {
         outputs = Relations.mapAll(outputs, grouping::rewrite);
         order = AggregateCall.mapOrder(order, grouping::rewrite);
         distinctKeys = Relations.mapAll(distinctKeys, grouping::rewrite);
-        Expression groupFilter = grouping.rewrite(having);
+        Expression groupFilter = grouping.rewriteFilter(having);
         relation = deferred.applyFilter(grouping.buildRelation(), groupFilter);
     }
 

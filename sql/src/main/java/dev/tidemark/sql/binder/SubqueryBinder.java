@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.binder.GroupedPredicates.Marker;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -123,6 +124,10 @@ final class SubqueryBinder {
         // As in PostgreSQL, the subquery types a parameter before the left operand does.
         Projection subquery = bindQuery(query).materialize(context);
         List<Expression> left = Relations.mapAll(binder.bindElements(node.left()), deferred::addComputed);
+        if (binder.getScope().hasGroupingSets()) {
+            // Neither the test for NULL nor the dual of ALL is in the text.
+            left = Relations.mapAll(left, (node.isAll() ? Marker.NEGATED : Marker.REWRITTEN)::markExpression);
+        }
         BitSet notNullIds = RelationProperties.findNotNullColumns(subquery.relation());
         boolean isRightNullable = subquery.columns().stream().anyMatch(column -> !notNullIds.get(column.index()));
         if (left.size() != subquery.columns().size()) {

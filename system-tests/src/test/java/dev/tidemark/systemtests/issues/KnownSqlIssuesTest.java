@@ -61,17 +61,4 @@ class KnownSqlIssuesTest extends KnownIssueFixture {
 
         expectFailure("K584", () -> assertThat(result.getSuccessfulOutput()).contains("regions_pkey"));
     }
-
-    /** PostgreSQL sorts by the first of the equal outputs, and takes a nested copy of the key from it too. */
-    @ParameterizedTest
-    @CsvSource(delimiterString = " | ", textBlock = """
-            7 | SELECT coalesce(x, 0) FROM (SELECT a AS x, a AS y FROM (VALUES (7)) t (a) GROUP BY GROUPING SETS ((1), (2)) ORDER BY 2 LIMIT 1) q
-            4 | SELECT coalesce(sum(doubled) FILTER (WHERE y IS NULL), 0) FROM (SELECT a + 1 AS x, a + 1 AS y, (a + 1) * 2 AS doubled \
-            FROM (VALUES (1)) t (a) GROUP BY CUBE (y, x)) q
-            """)
-    void equalGroupingKeysAreResolvedAsInPostgres(long expectedValue, String query) throws Exception {
-        long value = readLong(client, query);
-
-        expectFailure("K871", () -> assertThat(value).isEqualTo(expectedValue));
-    }
 }

@@ -56,3 +56,17 @@ SELECT a + 1 AS x, a + 1 AS y, a + 1 AS z, grouping(a + 1) FROM pairs GROUP BY C
 SELECT a IN (1), a = 1, count(*) FROM pairs GROUP BY ROLLUP (1, 2)
 SELECT a, a, count(*) FROM pairs GROUP BY ROLLUP (2)
 SELECT a, a, count(*) FROM pairs GROUP BY GROUPING SETS ((2), (a))
+SELECT x FROM (SELECT a AS x, a AS y FROM pairs WHERE a = 3 GROUP BY GROUPING SETS ((1), (2)) ORDER BY 2 LIMIT 1) q
+SELECT x FROM (SELECT DISTINCT a AS x, a AS y FROM pairs WHERE a = 3 GROUP BY GROUPING SETS ((2), (1)) ORDER BY y DESC LIMIT 1) q
+SELECT a + 1 AS x, a + 1 AS y, (a + 1) * 2, grouping(a + 1), rank() OVER (ORDER BY a + 1) FROM pairs GROUP BY CUBE (y, x)
+SELECT a AS x, a AS y, a AS z FROM pairs GROUP BY ROLLUP (z, y) HAVING a IS NOT NULL
+SELECT a AS x, a AS y FROM pairs GROUP BY y, ROLLUP (x) HAVING a IS NOT NULL AND count(*) > 1
+SELECT (SELECT a + 1) AS x, (SELECT a + 1) AS y, grouping((SELECT a + 1)) FROM pairs GROUP BY y, ROLLUP (x) HAVING (SELECT a + 1) > 0
+SELECT (SELECT a + 1) AS x, (SELECT a + 1) AS y, (SELECT a + 1) * 2 FROM pairs GROUP BY CUBE (y, x)
+SELECT a, b, a IS DISTINCT FROM NULL, a IS NOT DISTINCT FROM NULL FROM pairs GROUP BY GROUPING SETS ((a IS NOT NULL), (a IS NULL), (a, b))
+SELECT a, b, a IS NOT DISTINCT FROM NULL, a IS DISTINCT FROM NULL::int FROM pairs GROUP BY GROUPING SETS ((NULL IS DISTINCT FROM a), (a, b))
+SELECT a, b, (a, b) IS DISTINCT FROM (1, 2) FROM pairs GROUP BY GROUPING SETS ((a IS DISTINCT FROM 1), (a, b))
+SELECT a, b, a = ALL ('{1,1}'), a IN (1, 2) FROM pairs GROUP BY GROUPING SETS ((a = ALL (ARRAY[1, 1])), (a = ANY (ARRAY[1, 2])), (a, b))
+SELECT a, b, a IN (SELECT 1), a <> ALL (SELECT 2) FROM pairs GROUP BY GROUPING SETS ((a IS NULL), (a IN (SELECT 2)), (a, b))
+SELECT a, b, (SELECT a = 1), (a, b) < (2, 1) FROM pairs GROUP BY GROUPING SETS ((a = 1), (a < 2), (a, b))
+SELECT a, b, NOT a = 1, a + 1.5 FROM pairs GROUP BY GROUPING SETS ((a <> 1), (a::numeric), (a, b))
