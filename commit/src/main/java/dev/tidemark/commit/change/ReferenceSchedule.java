@@ -108,10 +108,12 @@ final class ReferenceSchedule {
         if (statement.findReferences() instanceof ReferenceEnforcer references) {
             return references.findViolation(source, timestamp, key -> isDeferred(key, index));
         }
-        return findTiming(statement) instanceof ConstraintTiming timing && !timing.deferred()
-                ? checkDeferredKeys(
-                        findStartIndex(index), index, key -> timing.appliesTo(key.name()), source, timestamp)
-                : null;
+        if (!(findTiming(statement) instanceof ConstraintTiming timing) || timing.deferred()) {
+            return null;
+        }
+        SqlError violation =
+                checkDeferredKeys(findStartIndex(index), index, key -> timing.appliesTo(key.name()), source, timestamp);
+        return violation != null && timing.precedesDdl() ? ConstraintTiming.createPendingCheckError(violation) : violation;
     }
 
     /** Returns the deferred violation of the statement at {@code index} if that is a transaction by itself. {@code source} is as above. */

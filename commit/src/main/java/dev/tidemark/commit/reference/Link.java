@@ -66,8 +66,7 @@ final class Link {
         this.foreignKey = foreignKey;
         childId = child.id();
         TableDefinition parent = catalog.getTable(foreignKey.parentTableId());
-        TableDefinition.UniqueConstraint unique =
-                foreignKey.references(parent.primaryKey()) ? null : foreignKey.findUniqueConstraint(parent);
+        TableDefinition.UniqueConstraint unique = foreignKey.findLookupConstraint(parent);
         parentColumns = unique == null ? parent.primaryKey() : unique.columns();
         childColumns = parentColumns.stream()
                 .map(column ->

@@ -25,7 +25,7 @@ plannable: with? (queryTail (AS OF asOf=operand)? | write);
 write: insert | update | delete | merge;
 
 withOptions: WITH '(' option (',' option)* ')';
-option: name=label '='? (optionValue | '(' identifier (',' identifier)* ')' | star='*')?;
+option: (namespace=label '.')? name=label '='? (optionValue | '(' identifier (',' identifier)* ')' | star='*')?;
 optionValue: STRING | ('+' | '-')? (INTEGER | DECIMAL) | identifier | TRUE | FALSE | ON | BINARY;
 legacyCopyOption: flag=(BINARY | CSV | HEADER) | name=(DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? STRING;
 
@@ -52,13 +52,14 @@ returning: RETURNING selectList;
 definition
     : CREATE UNLOGGED? TABLE ifNotExists? qualifiedName '(' tableElement (',' tableElement)* ')'
         withOptions?                                                                  # createTable
-    | CREATE TABLE ifNotExists? qualifiedName nameList? AS query (WITH NO? DATA)?     # createTableAs
+    | CREATE UNLOGGED? TABLE ifNotExists? qualifiedName nameList? withOptions?
+        AS query (WITH NO? DATA)?                                                     # createTableAs
     | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? name=identifier)? ON ONLY? qualifiedName
         (USING method=identifier)? '(' indexItem (',' indexItem)* ')'
         (INCLUDE nameList)? withOptions? where?                                       # createIndex
     | CREATE (OR REPLACE)? MATERIALIZED? VIEW ifNotExists? qualifiedName nameList? withOptions?
         AS query (WITH NO? DATA)?                                                     # createView
-    | CREATE SEQUENCE ifNotExists? qualifiedName sequenceOption*                      # createSequence
+    | CREATE UNLOGGED? SEQUENCE ifNotExists? qualifiedName sequenceOption*            # createSequence
     | ALTER SEQUENCE ifExists? qualifiedName sequenceOption+                          # alterSequence
     | ALTER (SEQUENCE | INDEX) ifExists? qualifiedName RENAME TO identifier           # renameRelation
     | DROP (TABLE | INDEX CONCURRENTLY? | MATERIALIZED? VIEW | SEQUENCE) ifExists?
@@ -125,7 +126,7 @@ sequenceOption
     ;
 signedInteger: '-'? INTEGER;
 tableConstraint
-    : (CONSTRAINT name=identifier)? (PRIMARY KEY nameList | UNIQUE nameList | CHECK '(' expression ')' | NOT NULL column=identifier
+    : (CONSTRAINT name=identifier)? ((PRIMARY KEY | UNIQUE) nameList withOptions? | CHECK '(' expression ')' | NOT NULL column=identifier
         | FOREIGN KEY nameList reference (NOT VALID)?)
     ;
 reference: REFERENCES qualifiedName nameList? (MATCH (SIMPLE | FULL))? referentialAction* deferral*;
@@ -163,7 +164,7 @@ sessionCommand
     | SET (SESSION CHARACTERISTICS AS | SESSION | LOCAL)? TRANSACTION transactionModes  # setTransaction
     | SET (SESSION | local=LOCAL)? (TIME ZONE timeZone | NAMES STRING | settingAssignment)  # set
     | SET (SESSION | local=LOCAL)? ROLE (identifier | STRING)                         # setRole
-    | ALTER (TABLE | SEQUENCE | MATERIALIZED? VIEW | TYPE | DOMAIN) qualifiedName
+    | ALTER (TABLE | SEQUENCE | MATERIALIZED? VIEW | TYPE | DOMAIN | PUBLICATION | SCHEMA) qualifiedName
         OWNER TO (identifier | CURRENT_USER | SESSION_USER | CURRENT_ROLE)            # setOwner
     | RESET settingName                                                               # reset
     | SHOW settingName                                                                # show
@@ -265,6 +266,7 @@ operand
         (WITHIN GROUP '(' groupOrder=orderBy ')')? (FILTER '(' where ')')?
         (OVER ('(' window ')' | windowName=identifier))?                              # call
     | qualifiedName                                                                   # column
+    | identifier '.' '*'                                                              # wholeRow
     | operand '[' expression ']'                                                      # subscript
     | operand '[' lower=expression? ':' upper=expression? ']'                   # slice
     | operand '::' typeName                                                           # postfixCast

@@ -220,11 +220,18 @@ public final class Binder {
         return ConstantFolder.foldConstants(predicate);
     }
 
+    /** Binds the WHERE clause of an index of {@code table}, for the catalog. Its columns are positions. */
+    public Expression bindIndexPredicate(ExpressionNode node, TableDefinition table) {
+        return ConstantFolder.foldConstants(
+                ComputedKeys.removeSessionZone(bindCheck(node, table), ComputedKeys::isFixedZone));
+    }
+
     /** Binds the expression of the generated {@code column} of {@code table}, for the catalog. Its columns are positions. */
     public Expression bindGeneration(ExpressionNode node, TableDefinition table, ColumnDefinition column) {
         int castCount = context.getSchemaTracker().getCastCount();
-        Expression value = context.castForColumn(
-                createRowBinder(table, "generation expressions").bind(node), column);
+        // The stored value must not depend on the session, so an abbreviation has the meaning that it has in UTC.
+        Expression value = ComputedKeys.removeSessionZone(
+                context.castForColumn(createRowBinder(table, "generation expressions").bind(node), column), _ -> true);
         checkReadsNoNames(castCount, "a generation expression");
         if (Expressions.isVolatile(value) || Expressions.containsNode(value, Intrinsics::readsContext)) {
             throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");

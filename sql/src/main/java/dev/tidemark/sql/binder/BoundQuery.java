@@ -1,5 +1,13 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.logical.RelationProperties;
+import dev.tidemark.sql.function.ConstantFolder;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.catalog.UserTypes;
+import dev.tidemark.sql.catalog.TypeDefinition;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.core.UserType;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.ResultColumn.Origin;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
@@ -33,6 +41,22 @@ public record BoundQuery(
     /** Returns the relation with a column for each output. */
     public Projection materialize(BindContext context) {
         return context.getPlanning().materialize(relation, Relations.mapAll(outputs, context::resolveUnknown));
+    }
+
+    /**
+     * Returns a reference to the domain of the table column that the output at {@code index} shows unchanged. Returns the type of the
+     * output if there is none, or if the query can make it NULL and the domain refuses that.
+     */
+    public SqlType getDeclaredType(Catalog catalog, int index) {
+        Expression output = outputs.get(index);
+        TypeDefinition.Domain domain = UserTypes.findDomain(catalog, origins.get(index));
+        boolean acceptsNull = Guards.listViolations(domain, new Expression.Constant(null, output.type())).stream()
+                .allMatch(violation -> ConstantFolder.foldConstants(violation.condition()) instanceof Expression.Constant result
+                        && !result.equals(Expressions.TRUE));
+        return domain == null
+                        || (!acceptsNull && output instanceof Column column && RelationProperties.mayReplaceWithNull(relation, column))
+                ? output.type()
+                : SqlType.of(new UserType(0, domain.name(), null));
     }
 
     static BoundQuery of(Relation relation) {

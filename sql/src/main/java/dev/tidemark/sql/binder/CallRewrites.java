@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import java.util.function.UnaryOperator;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -60,7 +61,7 @@ final class CallRewrites {
     }
 
     /** Returns the equivalent of {@code call}, whose order is that of WITHIN GROUP. */
-    static ExpressionNode rewriteOrderedSet(ExpressionNode.Call call) {
+    static ExpressionNode rewriteOrderedSet(ExpressionNode.Call call, UnaryOperator<ExpressionNode> fractionTyper) {
         String name = call.name().name();
         if (!Set.of("percentile_cont", "percentile_disc", "mode").contains(name)
                 || call.order().size() != 1) {
@@ -80,7 +81,7 @@ final class CallRewrites {
                 call.filter());
         return ExpressionNode.Call.of(
                 "$" + name,
-                Relations.concat(List.of(sorted), call.arguments()),
+                Relations.concat(List.of(sorted), call.arguments().stream().map(fractionTyper).toList()),
                 call.name().position());
     }
 

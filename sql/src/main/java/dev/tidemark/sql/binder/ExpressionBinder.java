@@ -153,7 +153,7 @@ final class ExpressionBinder {
             case ExpressionNode.Call call ->
                 locateError(call.name().position(), () -> new CallBinder(this).bindCall(call));
             case ExpressionNode.OrderedSetCall(ExpressionNode.Call call) ->
-                locateError(call.name().position(), () -> bind(CallRewrites.rewriteOrderedSet(call)));
+                locateError(call.name().position(), () -> bind(CallRewrites.rewriteOrderedSet(call, this::typeFraction)));
             case ExpressionNode.WindowCall window ->
                 locateError(
                         window.call().name().position(),
@@ -163,6 +163,17 @@ final class ExpressionBinder {
                     ExpressionNode.ColumnReference _,
                     ExpressionNode.Connective _ -> bind(node);
         };
+    }
+
+    /** Makes an untyped fraction of a percentile a {@code float8}, unless it is the text of an array. */
+    private ExpressionNode typeFraction(ExpressionNode fraction) {
+        boolean isUntyped = switch (fraction) {
+            case ExpressionNode.ParameterReference _ -> bind(fraction).type().equals(SqlType.UNKNOWN);
+            case ExpressionNode.Literal(Object value, SqlType type) ->
+                type.equals(SqlType.UNKNOWN) && !(value instanceof String text && text.contains("{"));
+            default -> false;
+        };
+        return isUntyped ? new ExpressionNode.Cast(fraction, SqlType.FLOAT8) : fraction;
     }
 
     List<Expression> bindAll(List<ExpressionNode> nodes) {

@@ -218,6 +218,9 @@ final class Scope {
     }
 
     Field resolveField(ExpressionNode.ColumnReference reference) {
+        if (reference.name().equals(ExpressionNode.ColumnReference.WHOLE_ROW)) {
+            throw SqlException.createUnsupported("a whole-row reference");
+        }
         String relationName = reference.relationName();
         for (Scope scope = this; scope != null; scope = scope.parent) {
             List<Field> matches = scope.findOwnFields(relationName, reference.name());
@@ -259,15 +262,22 @@ final class Scope {
     /** Returns the fields of the relation that {@code node} names, or null if it is anything else, such as a column or a scalar. */
     @Nullable
     List<Field> findWholeRow(ExpressionNode node) {
-        if (!(node instanceof ExpressionNode.ColumnReference reference) || reference.relationName() != null) {
+        if (!(node instanceof ExpressionNode.ColumnReference reference)) {
             return null;
+        }
+        if (reference.relationName() instanceof String relationName) {
+            return reference.name().equals(ExpressionNode.ColumnReference.WHOLE_ROW) ? findRowFields(relationName) : null;
         }
         for (Scope scope = this; scope != null; scope = scope.parent) {
             if (scope.hasOwnColumn(reference.name())) {
                 return null;
             }
         }
-        return findRelation(reference.name()) instanceof List<Field> row
+        return findRowFields(reference.name());
+    }
+
+    private @Nullable List<Field> findRowFields(String relationName) {
+        return findRelation(relationName) instanceof List<Field> row
                         && !row.getFirst().isWholeRow()
                 ? row
                 : null;

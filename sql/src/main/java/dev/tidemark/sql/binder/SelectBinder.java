@@ -1,5 +1,7 @@
 package dev.tidemark.sql.binder;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -69,6 +71,10 @@ final class SelectBinder {
                 || select.groupBy() != null
                 || windows.hasCalls();
         outputs = hasKeys ? repeatedKeys.internOutputs(items.outputs()) : items.outputs();
+        // Grouping sets and windows would take values for each copy of the input.
+        if (context.getSessionCalls().mayExpandCalls(select) && !hasGroupingSets && !windows.hasCalls()) {
+            expandSequenceKeys(items.withOutputs(outputs), orderItems, binder);
+        }
         if (select.where() != null) {
             relation = deferred.applyFilter(
                     relation,
@@ -110,6 +116,21 @@ final class SelectBinder {
                 ? limited.moveOrderToRelation(context).relation()
                 : limited.relation();
         return new BoundQuery(deferred.attachColumns(rows, outputs), list.names(), outputs, order, list.origins());
+    }
+
+    /** Takes the sequence values of the outputs that are keys before the rows are grouped or sorted. Other outputs take theirs last. */
+    private void expandSequenceKeys(SelectList list, List<QueryNode.SortItem> orderItems, ExpressionBinder binder) {
+        Set<Integer> indexes = new TreeSet<>();
+        orderItems.forEach(item -> indexes.add(list.findOutputIndex(item.expression(), "ORDER BY", false, binder)));
+        select.distinctOn().forEach(node -> indexes.add(list.findOutputIndex(node, "DISTINCT ON", false, binder)));
+        Objects.requireNonNullElse(select.groupBy(), List.<ExpressionNode>of())
+                .forEach(node -> indexes.add(list.findOutputIndex(node, "GROUP BY", true, binder)));
+        outputs = new ArrayList<>(outputs);
+        for (int index = 0; index < outputs.size(); index++) {
+            if (select.distinct() || indexes.contains(index)) {
+                outputs.set(index, context.getSessionCalls().expandSequenceCalls(outputs.get(index), context, deferred));
+            }
+        }
     }
 
     FromBinder.Source getSource() {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.binder;
 
+import dev.tidemark.sql.syntax.QueryNode;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.catalog.Catalog;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class SessionCalls {
     private boolean isEnabled;
     private int callCount;
+
+    /** The body of the query whose rows the current INSERT writes. */
+    private QueryNode.@Nullable Body insertedBody;
 
     /** A query whose rows are the input of {@code outputs}. */
     public record Split(BoundQuery query, @Nullable List<Expression> outputs) {}
@@ -52,11 +56,10 @@ public final class SessionCalls {
                         calls.add(node);
                     }
                 }));
-        if (calls.size() != callCount
-                || hasCall(AggregateCall.getSortKeys(query.order()))
-                || Relations.containsNode(query.relation(), node -> hasCall(Relations.listOwnExpressions(node)))) {
+        if (calls.size() != callCount) {
             throw createMisplacedError();
         }
+        checkOnlyOutputsCall(query);
         List<Expression> inputs = new ArrayList<>();
         List<Expression> outputs = query.outputs().stream()
                 .map(output -> Expressions.rewrite(output, node -> {
@@ -68,6 +71,30 @@ public final class SessionCalls {
                 }))
                 .toList();
         return new Split(new BoundQuery(query.relation(), List.of(), inputs, query.order(), List.of()), outputs);
+    }
+
+    /** Returns the result of {@code binding}, which binds {@code source} of an INSERT. Only its outputs still have calls. */
+    BoundQuery bindInsertedQuery(QueryNode source, Supplier<BoundQuery> binding) {
+        QueryNode.Body outerBody = insertedBody;
+        insertedBody = source.body();
+        BoundQuery query = binding.get();
+        insertedBody = outerBody;
+        if (callCount != 0) {
+            checkOnlyOutputsCall(query);
+        }
+        return query;
+    }
+
+    /** Returns whether {@code select} may {@linkplain #expandSequenceCalls expand} the calls in its outputs itself. */
+    boolean mayExpandCalls(QueryNode.Select select) {
+        return callCount != 0 && select == insertedBody;
+    }
+
+    private static void checkOnlyOutputsCall(BoundQuery query) {
+        if (hasCall(AggregateCall.getSortKeys(query.order()))
+                || Relations.containsNode(query.relation(), node -> hasCall(Relations.listOwnExpressions(node)))) {
+            throw createMisplacedError();
+        }
     }
 
     /** Returns {@code value}, which the statement has bound and writes, with a column of {@code deferred} for each call of {@code nextval}. */

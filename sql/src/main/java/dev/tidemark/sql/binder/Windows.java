@@ -83,7 +83,7 @@ final class Windows {
         ExpressionBinder binder =
                 new ExpressionBinder(context, outer.getScope(), Clause.createRowClause("a window function", deferred));
         // As in PostgreSQL, the arguments, the order and the partition keys type a parameter in this order.
-        List<Expression> arguments = binder.bindAll(call.arguments());
+        List<Expression> arguments = new WholeRows(binder).bindArguments(call);
         List<AggregateCall.Ordering> order =
                 AggregateCall.mapOrder(binder.bindOrder(node.order()), repeatedKeys::intern);
         Window window = new Window(

@@ -92,6 +92,11 @@ public record ForeignKey(
                 .orElse(null);
     }
 
+    /** Returns the unique constraint in which a check finds the keys of {@code parent}, or null if it uses the primary key. */
+    public TableDefinition.@Nullable UniqueConstraint findLookupConstraint(TableDefinition parent) {
+        return references(parent.primaryKey()) ? null : findUniqueConstraint(parent);
+    }
+
     /** Returns the name of the primary key of {@code parent} if that is on the referenced columns, and otherwise null. */
     public @Nullable String findPrimaryKeyName(TableDefinition parent) {
         return references(parent.primaryKey())

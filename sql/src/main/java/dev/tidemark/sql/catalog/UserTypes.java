@@ -58,18 +58,16 @@ public final class UserTypes {
                 : declared;
     }
 
-    /** Returns a reference to the domain of the table column that {@code result} shows unchanged, or else the type of {@code result}. */
-    public static SqlType getDeclaredType(Catalog catalog, ResultColumn result) {
-        return !result.origin().equals(ResultColumn.Origin.NONE)
-                        && catalog.tables().get(result.origin().relationId()) instanceof TableDefinition table
-                        && table.columns().stream()
-                                        .filter(column -> !column.hidden())
-                                        .toList()
-                                        .get(result.origin().attributeNumber() - 1)
-                                        .domain()
-                                instanceof TypeDefinition.Domain domain
-                ? SqlType.of(new UserType(0, domain.name(), null))
-                : result.type();
+    /** Returns the domain of the table column {@code origin}, or null if it has none. */
+    public static TypeDefinition.@Nullable Domain findDomain(Catalog catalog, ResultColumn.Origin origin) {
+        return !origin.equals(ResultColumn.Origin.NONE)
+                        && catalog.tables().get(origin.relationId()) instanceof TableDefinition table
+                ? table.columns().stream()
+                        .filter(column -> !column.hidden())
+                        .toList()
+                        .get(origin.attributeNumber() - 1)
+                        .domain()
+                : null;
     }
 
     /** As {@link #resolveType}, for a parameter, whose values nothing would check against a domain. */

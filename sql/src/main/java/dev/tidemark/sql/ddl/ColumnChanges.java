@@ -1,5 +1,7 @@
 package dev.tidemark.sql.ddl;
 
+import dev.tidemark.sql.expression.Expression;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Streams;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -97,6 +99,15 @@ final class ColumnChanges {
         return source == null
                 || (source instanceof ExpressionNode.ColumnReference column
                         && column.name().equals(change.columnName()));
+    }
+
+    /** Returns {@code column} with the default {@code value}. As in PostgreSQL, NULL is stored only to override the default of a domain. */
+    static ColumnDefinition setDefault(ColumnDefinition column, @Nullable Expression value) {
+        return column.withDefault(column.domain() == null && isNullConstant(value) ? null : value);
+    }
+
+    static boolean isNullConstant(@Nullable Expression value) {
+        return value instanceof Expression.Constant constant && constant.value() == null;
     }
 
     static boolean isInteger(SqlType type) {

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.ddl;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.Iterables;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -226,11 +227,10 @@ public final class DdlPlanner {
         if (!context.getLockedQueries().listRows().isEmpty()) {
             throw SqlException.createUnsupported("a locking clause with CREATE TABLE AS");
         }
-        List<Definition.ColumnSpecification> columns =
-                Binder.describeColumns(query.names(), query.outputs(), query.origins()).stream()
-                        .map(column -> new Definition.ColumnSpecification(
-                                column.name(), UserTypes.getDeclaredType(catalog, column), false, null, null, null))
-                        .toList();
+        List<Definition.ColumnSpecification> columns = IntStream.range(0, query.names().size())
+                .mapToObj(index -> new Definition.ColumnSpecification(
+                        query.names().get(index), query.getDeclaredType(catalog, index), false, null, null, null))
+                .toList();
         String name = create.name().name();
         TableDefinition template = TableEditor.createTable(
                         new CatalogEditor(catalog), new Binder(context), name, columns, null)

@@ -66,7 +66,7 @@ public final class EmptyWrites {
         return changed.tables().get(childId) instanceof TableDefinition child
                 && child.foreignKeys().stream().map(ForeignKey::withValidation).anyMatch(key.withValidation()::equals)
                 && Objects.equals(
-                        key.findUniqueConstraint(original.getTable(key.parentTableId())),
-                        key.findUniqueConstraint(changed.getTable(key.parentTableId())));
+                        key.findLookupConstraint(original.getTable(key.parentTableId())),
+                        key.findLookupConstraint(changed.getTable(key.parentTableId())));
     }
 }

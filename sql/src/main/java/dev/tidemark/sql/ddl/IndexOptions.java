@@ -31,7 +31,7 @@ final class IndexOptions {
             Definition.CreateIndex create, TableDefinition table, Binder binder, StatementContext context) {
         Expression predicate = create.predicate() == null
                 ? Expressions.TRUE
-                : StoredLiterals.resolveLiterals(binder.bindCheck(create.predicate(), table), context);
+                : StoredLiterals.resolveLiterals(binder.bindIndexPredicate(create.predicate(), table), context);
         BitSet otherColumns = Expressions.collectColumns(predicate);
         create.includedNames().forEach(name -> otherColumns.set(RelationNames.getColumn(table, name)));
         List<AggregateCall.Ordering> keys = new ArrayList<>();

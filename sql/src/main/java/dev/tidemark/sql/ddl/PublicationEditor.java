@@ -52,10 +52,7 @@ final class PublicationEditor {
     }
 
     private void alterPublication(Definition.AlterPublication alter) {
-        Publication publication = editor.getPublications().byName().get(alter.name());
-        if (publication == null) {
-            throw new SqlException(SqlState.UNDEFINED_OBJECT, describeMissingPublication(alter.name()));
-        }
+        Publication publication = getPublication(editor, alter.name());
         if (alter.tableChange() != null) {
             publication = publication.withTableIds(
                     changeTables(publication, alter.tableChange(), resolveTables(alter.tables())));
@@ -110,6 +107,14 @@ final class PublicationEditor {
 
     private void putPublication(Publication publication) {
         editor.setPublications(editor.getPublications().withPublication(publication.name(), publication));
+    }
+
+    static Publication getPublication(CatalogEditor editor, String name) {
+        Publication publication = editor.getPublications().byName().get(name);
+        if (publication == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, describeMissingPublication(name));
+        }
+        return publication;
     }
 
     private static String describeMissingPublication(String name) {

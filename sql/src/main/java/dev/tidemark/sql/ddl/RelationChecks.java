@@ -19,6 +19,16 @@ public final class RelationChecks {
                 TypeEditor.getType(editor, name, command.kind());
                 continue;
             }
+            if (command.kind() == Definition.ObjectKind.PUBLICATION) {
+                PublicationEditor.getPublication(editor, name.toString());
+                continue;
+            }
+            if (command.kind() == Definition.ObjectKind.SCHEMA) {
+                if (!name.toString().equals(QualifiedName.PUBLIC_SCHEMA)) {
+                    throw SqlException.createUnsupported("a schema other than public");
+                }
+                continue;
+            }
             CatalogEditor.NamedRelation relation = getRelation(editor, name);
             if (command.kind() != null && command.kind() != relation.kind()) {
                 // PostgreSQL reports REFRESH of a table as unsupported.

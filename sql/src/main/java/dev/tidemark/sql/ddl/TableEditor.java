@@ -232,7 +232,7 @@ final class TableEditor {
         }
         return specification.defaultValue() == null
                 ? column
-                : column.withDefault(binder.bindDefault(specification.defaultValue(), column));
+                : ColumnChanges.setDefault(column, binder.bindDefault(specification.defaultValue(), column));
     }
 
     /** Unless each row needs a value of its own, existing rows are not rewritten: they read the default's value at this moment. */
@@ -363,8 +363,7 @@ final class TableEditor {
         ExpressionNode value = set.value();
         replaceColumn(
                 position,
-                column -> column.withSequence(null, false, false, null)
-                        .withDefault(value == null ? null : binder.bindDefault(value, column)));
+                column -> ColumnChanges.setDefault(column.withSequence(null, false, false, null), value == null ? null : binder.bindDefault(value, column)));
     }
 
     private void setNotNull(int position, boolean notNull) {

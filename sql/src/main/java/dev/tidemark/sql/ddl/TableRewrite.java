@@ -1,5 +1,9 @@
 package dev.tidemark.sql.ddl;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
+import java.util.function.Function;
+import dev.tidemark.sql.function.ComputedKeys;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -136,10 +140,12 @@ final class TableRewrite {
                 predicate -> rebindExpression(predicate, position, table, converted, binder::bindCheck);
         UnaryOperator<Expression> keyRebinder =
                 key -> rebindExpression(key, position, table, converted, binder::bindIndexKey);
+        UnaryOperator<Expression> predicateRebinder = predicate -> rebindExpression(
+                ComputedKeys.removeSessionZone(predicate, ComputedKeys::isFixedZone), position, table, converted, binder::bindIndexPredicate);
         Map<String, TableDefinition.Index> indexes = new LinkedHashMap<>();
         table.indexes()
                 .forEach(index ->
-                        indexes.put(index.name(), IndexOptions.convertIndex(index, converted, keyRebinder, rebinder)));
+                        indexes.put(index.name(), IndexOptions.convertIndex(index, converted, keyRebinder, predicateRebinder)));
         TableDefinition result = converted
                 .withChecks(table.checks().stream()
                         .map(check ->
@@ -170,33 +176,44 @@ final class TableRewrite {
         if (!Expressions.collectColumns(expression).get(position)) {
             return expression;
         }
-        String text = ExpressionPrinter.printExpression(
-                expression,
-                index -> Texts.quoteIdentifier(table.columns().get(index).name()));
-        ExpressionNode node;
+        IntFunction<String> columnNames =
+                index -> Texts.quoteIdentifier(table.columns().get(index).name());
+        String text = ExpressionPrinter.printExpression(expression, columnNames);
+        // A number keeps its type only if the expression needs that, so it usually follows the column.
+        for (String candidate : List.of(text, ExpressionPrinter.printWithTypedNumbers(expression, columnNames))) {
+            if (parseEquivalent(candidate, expression, node -> binder.apply(node, table)) instanceof ExpressionNode node) {
+                return binder.apply(node, converted);
+            }
+        }
+        throw SqlException.createUnsupported("converting a column of the expression " + text)
+                .getError()
+                .withHint("Drop its constraint or index first, and add it afterwards.")
+                .toException();
+    }
+
+    /** Returns null unless {@code binder} binds {@code text} to the equivalent of {@code expression}. */
+    private static @Nullable ExpressionNode parseEquivalent(
+            String text, Expression expression, Function<ExpressionNode, Expression> binder) {
         try {
-            node = StatementParser.parseExpression(text);
-            Expression rebound = binder.apply(node, table);
-            node = Expressions.isSameTest(rebound, expression)
+            ExpressionNode node = StatementParser.parseExpression(text);
+            Expression rebound = binder.apply(node);
+            return Expressions.isSameTest(rebound, expression)
                             || Predicates.normalize(rebound).equals(Predicates.normalize(expression))
                     ? node
                     : null;
         } catch (SqlException e) {
             e.throwIfAbort();
-            node = null;
+            return null;
         }
-        if (node == null) {
-            throw SqlException.createUnsupported("converting a column of the expression " + text)
-                    .getError()
-                    .withHint("Drop its constraint or index first, and add it afterwards.")
-                    .toException();
-        }
-        return binder.apply(node, converted);
     }
 
     private static ColumnDefinition convertDefault(TableDefinition table, ColumnDefinition column, SqlType type) {
         if (column.defaultValue() == null) {
             return column;
+        }
+        if (ColumnChanges.isNullConstant(column.defaultValue())) {
+            // Release 0.5.0 and earlier stored it without a domain too.
+            return column.withDefault(column.domain() == null ? null : new Expression.Constant(null, type));
         }
         ColumnDefaults.checkUsable(table, column);
         Expression value = Casts.stripImplicitCasts(column.defaultValue());

@@ -21,6 +21,9 @@ public final class Expressions {
     public static final String STARTS_WITH = "starts_with(text,text)";
     private static final Set<String> PREFIX_TESTS = Set.of(STARTS_WITH, "^@(text,text)");
 
+    /** These return one of their operands, and have its type. */
+    private static final Set<String> SELECTING_FUNCTIONS = Set.of("$greatest(record)", "$least(record)", "$nullif(any,any)");
+
     private Expressions() {}
 
     public static List<Expression> getChildren(Expression expression) {
@@ -179,6 +182,11 @@ public final class Expressions {
         return rewrite(expression, node -> switch (node) {
             case Expression.Column column -> new Expression.Column(column.index(), SqlType.UNKNOWN);
             case Expression.Constant constant -> new Expression.Constant(constant.value(), SqlType.UNKNOWN);
+            case Expression.Coalesce coalesce -> new Expression.Coalesce(coalesce.operands(), SqlType.UNKNOWN);
+            case Expression.Tuple tuple -> new Expression.Tuple(tuple.elements(), SqlType.UNKNOWN);
+            case Expression.Call call
+            when SELECTING_FUNCTIONS.contains(call.function()) ->
+                new Expression.Call(call.function(), call.arguments(), SqlType.UNKNOWN);
             default -> stripRelabeling(node);
         });
     }

@@ -56,6 +56,14 @@ public final class ComputedKeys {
                 && (text.contains("/") || text.equalsIgnoreCase("UTC"));
     }
 
+    /** Returns whether {@link #removeSessionZone} has made {@code node} a conversion to a fixed zone. */
+    public static boolean isFixedConversion(Expression node) {
+        return node instanceof Expression.Call(String function, List<Expression> arguments, SqlType _)
+                && ZONE_NAME_INDEXES.get(function) instanceof Integer nameIndex
+                && isFixedZone(arguments.get(nameIndex))
+                && arguments.getLast().equals(UTC);
+    }
+
     public Row evaluateKeys(Row row) {
         @Nullable Object[] values = new Object[evaluators.length];
         for (int index = 0; index < values.length; index++) {

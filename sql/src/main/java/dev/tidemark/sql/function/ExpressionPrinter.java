@@ -1,5 +1,8 @@
 package dev.tidemark.sql.function;
 
+import com.google.common.base.Ascii;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import com.google.common.base.CharMatcher;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
@@ -18,15 +21,24 @@ import java.util.stream.IntStream;
 
 /** Prints a bound expression as SQL, for people to read. Hidden arguments and casts that the user did not write are omitted. */
 public final class ExpressionPrinter {
-    private final IntFunction<String> columnNames;
+    private static final Pattern QUANTIFIED_OPERATOR = Pattern.compile("(any|all)(\\W+)");
 
-    private ExpressionPrinter(IntFunction<String> columnNames) {
+    private final IntFunction<String> columnNames;
+    private final boolean castsNumbers;
+
+    private ExpressionPrinter(IntFunction<String> columnNames, boolean castsNumbers) {
         this.columnNames = columnNames;
+        this.castsNumbers = castsNumbers;
     }
 
     /** {@code columnNames} returns the SQL text of the input column with a given index. */
     public static String printExpression(Expression expression, IntFunction<String> columnNames) {
-        return new ExpressionPrinter(columnNames).printNode(expression);
+        return new ExpressionPrinter(columnNames, false).printNode(expression);
+    }
+
+    /** As {@link #printExpression}, with a cast of each number to its type. */
+    public static String printWithTypedNumbers(Expression expression, IntFunction<String> columnNames) {
+        return new ExpressionPrinter(columnNames, true).printNode(expression);
     }
 
     /** As {@link #printExpression}, with the parentheses that CREATE INDEX requires around a key other than a column or a call. */
@@ -77,7 +89,7 @@ public final class ExpressionPrinter {
         };
     }
 
-    private static String printConstant(Expression.Constant constant) {
+    private String printConstant(Expression.Constant constant) {
         Object value = constant.value();
         if (value == null) {
             return "NULL";
@@ -87,11 +99,13 @@ public final class ExpressionPrinter {
             return value.toString();
         }
         String text = ValueFormats.formatText(value, type, ZoneOffset.UTC);
-        return value instanceof Number number
+        // Without a length, the type character would mean character(1).
+        String typeName = type.kind() == TypeKind.BPCHAR ? "bpchar" + (type.isArray() ? "[]" : "") : TypeNames.quoteType(type);
+        return !castsNumbers && value instanceof Number number
                         && Double.isFinite(number.doubleValue())
                         && TypeCategory.getCategory(type) == TypeCategory.NUMBER
                 ? text
-                : Texts.quoteLiteral(text) + "::" + TypeNames.quoteType(type);
+                : Texts.quoteLiteral(text) + "::" + typeName;
     }
 
     private String printCall(Expression.Call call) {
@@ -117,7 +131,34 @@ public final class ExpressionPrinter {
                     ? name + " " + printOperand(arguments.getFirst())
                     : joinOperands(name, arguments);
         }
-        return name + "(" + printList(arguments) + ")";
+        if (QUANTIFIED_OPERATOR.matcher(name) instanceof Matcher quantified && quantified.matches()) {
+            return "%s %s %s (%s)"
+                    .formatted(
+                            printOperand(arguments.getFirst()),
+                            quantified.group(2),
+                            Ascii.toUpperCase(quantified.group(1)),
+                            printNode(arguments.getLast()));
+        }
+        return switch (name) {
+            case "greatest", "least" ->
+                Ascii.toUpperCase(name) + "(" + printList(arguments.getFirst() instanceof Expression.Tuple tuple ? tuple.elements() : arguments) + ")";
+            case "subscript" -> printContainer(arguments.getFirst()) + "[" + printNode(arguments.get(1)) + "]";
+            case "slice" ->
+                printContainer(arguments.getFirst()) + "[" + printNode(arguments.get(1)) + ":" + printNode(arguments.get(2)) + "]";
+            case "position" ->
+                "POSITION(" + printOperand(arguments.getLast()) + " IN " + printOperand(arguments.getFirst()) + ")";
+            case "extract" ->
+                arguments.getFirst() instanceof Expression.Constant(String field, SqlType _)
+                        ? "EXTRACT(" + Texts.quoteLiteral(field) + " FROM " + printNode(arguments.get(1)) + ")"
+                        : "pg_catalog.extract(" + printList(arguments) + ")";
+            case "overlaps" ->
+                "((" + printList(arguments.subList(0, 2)) + ") OVERLAPS (" + printList(arguments.subList(2, 4)) + "))";
+            default -> name + "(" + printList(arguments) + ")";
+        };
+    }
+
+    private String printContainer(Expression array) {
+        return array instanceof Expression.Column ? printNode(array) : "(" + printNode(array) + ")";
     }
 
     private static boolean isImplicitCast(Expression.Call call) {

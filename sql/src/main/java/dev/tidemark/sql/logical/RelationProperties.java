@@ -1,5 +1,7 @@
 package dev.tidemark.sql.logical;
 
+import dev.tidemark.sql.catalog.ColumnDefinition;
+import java.util.function.Predicate;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
@@ -69,16 +71,31 @@ public final class RelationProperties {
 
     /** Returns ids that include only output columns that are never NULL, and possibly columns that are not output. */
     public static BitSet findNotNullColumns(Relation relation) {
+        return findPreservedColumns(relation, ColumnDefinition::isNeverNull);
+    }
+
+    /** Returns whether an outer join or a grouping set may put NULL in place of the stored value that {@code column} shows. */
+    public static boolean mayReplaceWithNull(Relation relation, Column column) {
+        return !findPreservedColumns(relation, _ -> true).get(column.index())
+                && Relations.containsNode(
+                        relation,
+                        node -> node instanceof Relation.Union
+                                || (node instanceof Relation.Join join
+                                        && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL)));
+    }
+
+    /** Returns the ids of the scanned columns that satisfy {@code isIncluded}, and that no outer join extends with NULL. */
+    private static BitSet findPreservedColumns(Relation relation, Predicate<ColumnDefinition> isIncluded) {
         BitSet ids = new BitSet();
         switch (relation) {
             case Relation.Scan scan ->
                 IntStream.range(0, scan.columns().size())
-                        .filter(position -> scan.table().columns().get(position).isNeverNull())
+                        .filter(position -> isIncluded.test(scan.table().columns().get(position)))
                         .forEach(
                                 position -> ids.set(scan.columns().get(position).index()));
             case Relation.Join join when join.kind() == JoinKind.FULL -> {}
-            case Relation.Join join when join.kind() != JoinKind.INNER -> ids.or(findNotNullColumns(join.left()));
-            default -> Relations.getInputs(relation).forEach(input -> ids.or(findNotNullColumns(input)));
+            case Relation.Join join when join.kind() != JoinKind.INNER -> ids.or(findPreservedColumns(join.left(), isIncluded));
+            default -> Relations.getInputs(relation).forEach(input -> ids.or(findPreservedColumns(input, isIncluded)));
         }
         return ids;
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.optimizer;
 
+import dev.tidemark.sql.function.ComputedKeys;
 import com.google.common.collect.Streams;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
@@ -137,8 +138,10 @@ public final class PartialIndexes {
                         Expressions.mapChildren(right, _ -> Expressions.TRUE))) {
             return Expressions.FALSE;
         }
+        // The last argument of such a conversion is the session's time zone, which does not change its result.
         return Expressions.combineConjuncts(
                 Streams.zip(leftChildren.stream(), rightChildren.stream(), PartialIndexes::deriveEquality)
+                        .limit(rightChildren.size() - (ComputedKeys.isFixedConversion(right) ? 1 : 0))
                         .toList());
     }
 }

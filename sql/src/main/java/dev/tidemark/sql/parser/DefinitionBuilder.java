@@ -1,5 +1,6 @@
 package dev.tidemark.sql.parser;
 
+import java.util.regex.Pattern;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -46,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds one statement that changes the catalog. */
 final class DefinitionBuilder {
+    private static final Pattern STORAGE_PARAMETER = Pattern.compile("fillfactor|parallel_workers|(toast[._]|(log_)?(auto)?vacuum_).+");
+
     private static final Map<String, SqlType> SERIAL_TYPES = Map.of(
             "smallserial",
             SqlType.INT2,
@@ -172,6 +175,12 @@ final class DefinitionBuilder {
         if (context.getToken(SqlLexer.DOMAIN, 0) != null) {
             return Definition.ObjectKind.DOMAIN;
         }
+        if (context.getToken(SqlLexer.PUBLICATION, 0) != null) {
+            return Definition.ObjectKind.PUBLICATION;
+        }
+        if (context.getToken(SqlLexer.SCHEMA, 0) != null) {
+            return Definition.ObjectKind.SCHEMA;
+        }
         if (context.getToken(SqlLexer.SEQUENCE, 0) != null) {
             return Definition.ObjectKind.SEQUENCE;
         }
@@ -277,6 +286,7 @@ final class DefinitionBuilder {
         Map<String, List<String>> options = Options.buildOptions(
                 create.withOptions() == null ? List.of() : create.withOptions().option());
         boolean resultTable = materialized && Options.removeBoolean(options, "result_table", false);
+        options.keySet().removeIf(name -> materialized && STORAGE_PARAMETER.matcher(name).matches());
         Options.checkEmpty(options, materialized ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW");
         return new Definition.CreateView(
                 Tokens.getQualifiedName(create.qualifiedName()),

@@ -47,6 +47,10 @@ public final class DriverQueries {
             new Rewrite(
                     "SELECT a.attname, a.atttypid, atttypmod FROM pg_catalog.pg_class ct\\b",
                     Map.of(EXPAND + "(i.indkey) AS keys", "unnest(i.indkey) AS keys", "(i.keys).x", "i.keys")),
+            // psql: the triggers of a table, which has no partition ancestors.
+            new Rewrite(
+                    "SELECT t.tgname, pg_catalog.pg_get_triggerdef\\(",
+                    Map.of("pg_catalog.pg_partition_ancestors(t.tgrelid)", "unnest(NULL::oid[])")),
             // jOOQ's code generator: the columns of a materialized view.
             new Rewrite(
                     "select \\(a.attname\\)::varchar as column_name,",

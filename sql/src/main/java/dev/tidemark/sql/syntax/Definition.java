@@ -173,7 +173,9 @@ public sealed interface Definition extends StatementNode {
         MATERIALIZED_VIEW,
         SEQUENCE,
         TYPE,
-        DOMAIN;
+        DOMAIN,
+        PUBLICATION,
+        SCHEMA;
 
         public boolean isType() {
             return this == TYPE || this == DOMAIN;

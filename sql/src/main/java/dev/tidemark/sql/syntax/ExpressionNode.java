@@ -12,7 +12,10 @@ public sealed interface ExpressionNode {
     /** The parameter with the 0-based {@code index}. */
     record ParameterReference(int index) implements ExpressionNode {}
 
-    record ColumnReference(@Nullable String relationName, String name, int position) implements ExpressionNode {}
+    record ColumnReference(@Nullable String relationName, String name, int position) implements ExpressionNode {
+        /** The name in {@code relation.*} as a value. No identifier is empty. */
+        public static final String WHOLE_ROW = "";
+    }
 
     /** The keyword DEFAULT in place of a value. */
     record Default() implements ExpressionNode {}

@@ -34,10 +34,12 @@ CREATE FUNCTION pg_catalog.obj_description(oid, name) RETURN
 CREATE FUNCTION pg_catalog.col_description(oid, int4) RETURN
     (SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = $2 AND classoid = 1259);
 
--- Comments on databases and roles, partitions, rules, statistics objects and user-defined functions do not exist or are not known.
+-- Comments on databases and roles, partitions, rules, statistics objects, triggers and user-defined functions do not exist or are not known.
 CREATE FUNCTION pg_catalog.shobj_description(oid, name) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_partition_ancestors(regclass) RETURN unnest(NULL::regclass[]);
 CREATE FUNCTION pg_catalog.pg_get_ruledef(oid, bool) RETURN NULL::text;
+CREATE FUNCTION pg_catalog.pg_get_triggerdef(oid) RETURN NULL::text;
+CREATE FUNCTION pg_catalog.pg_get_triggerdef(oid, bool) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_statisticsobjdef_columns(oid) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_function_result(oid) RETURN NULL::text;
 CREATE FUNCTION pg_catalog.pg_get_function_arguments(oid) RETURN NULL::text;

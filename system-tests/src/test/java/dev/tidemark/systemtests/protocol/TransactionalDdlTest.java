@@ -243,7 +243,7 @@ class TransactionalDdlTest extends ProtocolFixture {
                 "BEGIN",
                 "INSERT INTO bays VALUES (2), (3)",
                 "SAVEPOINT a");
-        assertThat(client.runQuery("ALTER TABLE bays DROP CONSTRAINT fk")).isEqualTo("E(23503) Z(E)");
+        assertThat(client.runQuery("ALTER TABLE bays DROP CONSTRAINT fk")).isEqualTo("E(55006) Z(E)");
 
         runAll(
                 client,
