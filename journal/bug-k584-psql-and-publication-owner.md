@@ -1,11 +1,15 @@
-# K584: `\d` fails for a table with a foreign key, and a dump with a publication does not load
-
-**Open.** No fix has been tried.
+# K584: `\d` failed for a table with a foreign key, and a dump with a publication did not load
 
 **Found by** the independent testers of backups and of whole applications, both models.
 
-**Symptom.** psql's `\d` gets 0A000 for a table on either side of a foreign key. A dump stops at `ALTER PUBLICATION ... OWNER TO`.
+**Cause.** `relhastriggers` is true for such a table, so psql lists its triggers. That query calls `pg_get_triggerdef`, and `pg_partition_ancestors` in FROM. The grammar's rule for OWNER TO lacked PUBLICATION.
 
-**Suspected cause,** from reading the code. `relhastriggers` is true for such a table, so psql calls `pg_get_triggerdef`, which is missing. The grammar's rule for OWNER TO lacks PUBLICATION.
+**Fix.** The first function exists, and `DriverQueries` replaces the second call. Defining the function alone, as first suspected, only changed the error.
 
-**Expected failure.** `psqlDescribesATableWithAForeignKey` and a row of `statementEndsAsInPostgres` in `KnownSqlIssuesTest`.
+A dump of a database with every supported kind of object then stopped at five more forms, which now load: the owner of the schema `public`, the `UNLOGGED` sequence of an unlogged table,
+a `toast.` parameter, the storage parameters of a key or a materialized view, and `t.*`, which is how PostgreSQL prints a whole row.
+Column collations, a constraint's INCLUDE, comments on schemas and default privileges keep their 0A000. So do `\dD+` and `\l+`.
+
+**Cost.** None.
+
+**Test.** `CatalogQueriesTest.psqlPrintsTheSame`, `MigrationToolsTest.dumpOfPostgresRestoresRowsKeysAndSequences` and `valid-definitions.sql`.

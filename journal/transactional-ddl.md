@@ -27,7 +27,7 @@ only the latest columns can plan, now ends the restoration. PostgreSQL's own rul
 ## Foreign keys
 
 A deferred check could outlive its key or its table. PostgreSQL refuses such DDL with 55006. Here the DDL first runs the pending checks of the keys that it drops or replaces, for the last time,
-so the final check never has to find a key again in another catalog.
+so the final check never has to find a key again in another catalog. It gets 55006 only if one of them fails.
 
 ## Rewrites
 

@@ -31,3 +31,8 @@ INSERT INTO carriers (name, tags) VALUES ('north', '{a,"b c"}'), (E'so\tuth', NU
 INSERT INTO tenders (carrier_id, terms) SELECT n % 2 + 1, jsonb_build_object('n', n) FROM generate_series(1, 5000) n;
 INSERT INTO notes VALUES (1, E'two\nlines'), (1, NULL);
 REFRESH MATERIALIZED VIEW tender_counts;
+CREATE UNLOGGED TABLE scans (id serial, day date GENERATED ALWAYS AS ((seen_at AT TIME ZONE 'UTC')::date) STORED, seen_at timestamptz,
+    PRIMARY KEY (id) WITH (fillfactor = 80)) WITH (toast.autovacuum_enabled = false);
+CREATE VIEW note_documents AS SELECT to_jsonb(n) AS document FROM notes n;
+CREATE MATERIALIZED VIEW note_count WITH (fillfactor = 50) AS SELECT count(*) FROM notes;
+CREATE PUBLICATION billing FOR TABLE tenders;

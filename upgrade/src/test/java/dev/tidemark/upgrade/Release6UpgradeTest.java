@@ -33,6 +33,7 @@ class Release6UpgradeTest {
             SELECT id, count(*) FROM notes GROUP BY ROLLUP (id)            | false | true
             SELECT id, sum(weight) OVER (ORDER BY id) FROM notes           | true  | true
             SELECT id, ntile(id) OVER (ORDER BY id) FROM notes             | false | true
+            SELECT id, author::"char" FROM notes                           | true  | true
             SELECT id, rank() OVER (ORDER BY id) FROM notes                | true  | false
             SELECT author, count(*) FROM notes GROUP BY author             | false | false
             """)
@@ -104,6 +105,27 @@ class Release6UpgradeTest {
                         Objects.requireNonNull(table.columns().get(2).defaultValue())))
                 .isEqualTo(expected);
         assertThat(CatalogUpgrade.listWarnings(upgraded)).hasSize(hasCreation ? 0 : 1);
+    }
+
+    /** Views and indexes store these results, and replicas of both releases compute them. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            input::date::text                                       | Mar-03 2020  | 2020-03-03
+            input::timestamp::text                                  | March 3-2020 | 2020-03-03 00:00:00
+            (input::date[])[1]::text                                | {Mar-3 2020} | 2020-03-03
+            input::"char"::text                                     | été          | é
+            concat(input::"char")                                   | €            | €
+            isfinite(date_trunc('day', input::timestamptz, 'No/Zone'))::text | infinity | false
+            """)
+    void plansOfRelease5KeepTheirResults(String expression, String input, String expected) {
+        PlannerFixture fixture = new PlannerFixture();
+        fixture.setCatalog(createCatalog("CREATE TABLE inputs (input text, CHECK (" + expression + " = input))", true));
+        Expression.Comparison check = (Expression.Comparison)
+                fixture.getTable("inputs").checks().getFirst().predicate();
+
+        assertThat(ExpressionCompiler.compile(check.left())
+                        .evaluate(Row.of(input), new StatementContext(Row.EMPTY, 0, 0, Map.of("timezone", "UTC"))))
+                .isEqualTo(expected);
     }
 
     private static Object evaluateAs(String currentUser, Expression expression) {

@@ -113,7 +113,9 @@ final class ReferenceSchedule {
         }
         SqlError violation =
                 checkDeferredKeys(findStartIndex(index), index, key -> timing.appliesTo(key.name()), source, timestamp);
-        return violation != null && timing.precedesDdl() ? ConstraintTiming.createPendingCheckError(violation) : violation;
+        return violation != null && timing.precedesDdl()
+                ? ConstraintTiming.createPendingCheckError(violation)
+                : violation;
     }
 
     /** Returns the deferred violation of the statement at {@code index} if that is a transaction by itself. {@code source} is as above. */

@@ -231,7 +231,9 @@ public final class Binder {
         int castCount = context.getSchemaTracker().getCastCount();
         // The stored value must not depend on the session, so an abbreviation has the meaning that it has in UTC.
         Expression value = ComputedKeys.removeSessionZone(
-                context.castForColumn(createRowBinder(table, "generation expressions").bind(node), column), _ -> true);
+                context.castForColumn(
+                        createRowBinder(table, "generation expressions").bind(node), column),
+                _ -> true);
         checkReadsNoNames(castCount, "a generation expression");
         if (Expressions.isVolatile(value) || Expressions.containsNode(value, Intrinsics::readsContext)) {
             throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");

@@ -1,18 +1,18 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.sql.logical.RelationProperties;
-import dev.tidemark.sql.function.ConstantFolder;
-import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.catalog.UserTypes;
-import dev.tidemark.sql.catalog.TypeDefinition;
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.core.UserType;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.core.UserType;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ResultColumn.Origin;
+import dev.tidemark.sql.catalog.TypeDefinition;
+import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
+import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
+import dev.tidemark.sql.logical.RelationProperties;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
@@ -51,10 +51,13 @@ public record BoundQuery(
         Expression output = outputs.get(index);
         TypeDefinition.Domain domain = UserTypes.findDomain(catalog, origins.get(index));
         boolean acceptsNull = Guards.listViolations(domain, new Expression.Constant(null, output.type())).stream()
-                .allMatch(violation -> ConstantFolder.foldConstants(violation.condition()) instanceof Expression.Constant result
-                        && !result.equals(Expressions.TRUE));
+                .allMatch(violation ->
+                        ConstantFolder.foldConstants(violation.condition()) instanceof Expression.Constant result
+                                && !result.equals(Expressions.TRUE));
         return domain == null
-                        || (!acceptsNull && output instanceof Column column && RelationProperties.mayReplaceWithNull(relation, column))
+                        || (!acceptsNull
+                                && output instanceof Column column
+                                && RelationProperties.mayReplaceWithNull(relation, column))
                 ? output.type()
                 : SqlType.of(new UserType(0, domain.name(), null));
     }

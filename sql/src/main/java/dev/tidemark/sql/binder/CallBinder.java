@@ -84,7 +84,10 @@ final class CallBinder {
                                     ? resolveSequenceName(arguments)
                                     : arguments);
             context.getSessionCalls().noteCall(call);
-            return binder.seedVolatileCalls(call);
+            return binder.seedVolatileCalls(
+                    name.equals("date_trunc") && arguments.size() == 3 && ColumnSets.readsNoColumn(arguments.get(1))
+                            ? checkZone(arguments.getLast(), call)
+                            : call);
         }
         if (!clause.allowsSetFunctions()) {
             throw new SqlException(
@@ -93,6 +96,19 @@ final class CallBinder {
         ResolvedCall call = context.getFunctions().resolveSetFunction(name, arguments);
         List<Column> columns = clause.requireDeferred().addSetFunction(call.function(), call.arguments(), call.types());
         return columns.size() == 1 ? columns.getFirst() : new Expression.Tuple(List.copyOf(columns), SqlType.RECORD);
+    }
+
+    /**
+     * Returns {@code call}, which fails if {@code zone} is unknown. By itself, {@code date_trunc} ignores the zone of an infinite value.
+     * A call on a column must stay as it is, because stored views and indexes have it.
+     */
+    private Expression checkZone(Expression zone, Expression call) {
+        Expression conversion = context.getFunctions()
+                .resolveFunction(
+                        "timezone",
+                        List.of(context.refreshType(zone), new Expression.Constant(0L, SqlType.TIMESTAMPTZ)));
+        return new Expression.Case(
+                List.of(new Expression.IsNull(conversion)), List.of(new Expression.Constant(null, call.type())), call);
     }
 
     /** As in PostgreSQL, a text converts to the {@code regclass} of a sequence function. */

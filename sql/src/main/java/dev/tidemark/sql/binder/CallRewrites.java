@@ -1,6 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import java.util.function.UnaryOperator;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,9 @@ final class CallRewrites {
                 call.filter());
         return ExpressionNode.Call.of(
                 "$" + name,
-                Relations.concat(List.of(sorted), call.arguments().stream().map(fractionTyper).toList()),
+                Relations.concat(
+                        List.of(sorted),
+                        call.arguments().stream().map(fractionTyper).toList()),
                 call.name().position());
     }
 

@@ -50,8 +50,9 @@ record ConflictKey(List<Expression> keys, @Nullable Expression predicate) {
         List<Expression> values = node.keys().stream()
                 .map(key -> binder.bindIndexKey(key, aliased))
                 .toList();
-        Expression condition =
-                node.indexPredicate() == null ? Expressions.TRUE : binder.bindIndexPredicate(node.indexPredicate(), aliased);
+        Expression condition = node.indexPredicate() == null
+                ? Expressions.TRUE
+                : binder.bindIndexPredicate(node.indexPredicate(), aliased);
         List<ConflictKey> matches = keysByName.values().stream()
                 .filter(key -> containsAll(key.keys, values) && containsAll(values, key.keys))
                 .filter(key -> key.predicate == null || PartialIndexes.isImplied(key.predicate, condition))

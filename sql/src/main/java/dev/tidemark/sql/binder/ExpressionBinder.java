@@ -153,7 +153,8 @@ final class ExpressionBinder {
             case ExpressionNode.Call call ->
                 locateError(call.name().position(), () -> new CallBinder(this).bindCall(call));
             case ExpressionNode.OrderedSetCall(ExpressionNode.Call call) ->
-                locateError(call.name().position(), () -> bind(CallRewrites.rewriteOrderedSet(call, this::typeFraction)));
+                locateError(
+                        call.name().position(), () -> bind(CallRewrites.rewriteOrderedSet(call, this::typeFraction)));
             case ExpressionNode.WindowCall window ->
                 locateError(
                         window.call().name().position(),

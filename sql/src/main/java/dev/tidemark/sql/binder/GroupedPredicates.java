@@ -1,11 +1,11 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.sql.function.ConstantFolder;
-import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ConstantFolder;
+import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.ArrayList;

@@ -1,9 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.sql.logical.Predicates;
-import dev.tidemark.sql.function.Casts;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -11,8 +7,10 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.PlanningContext;
+import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.logical.Projection;
 import dev.tidemark.sql.logical.Relation;
 import dev.tidemark.sql.logical.Relations;
@@ -21,12 +19,14 @@ import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the aggregates of one SELECT, and rewrites the expressions that are evaluated after grouping. */
 final class Grouping {
@@ -247,7 +247,9 @@ final class Grouping {
             Expression replaced = ColumnSets.substituteColumns(conjunct, replacements);
             return sets.stream()
                             .allMatch(set -> !Expressions.containsNode(
-                                    replaced, node -> node instanceof Column column && !getKeyColumns(set).contains(column)))
+                                    replaced,
+                                    node -> node instanceof Column column
+                                            && !getKeyColumns(set).contains(column)))
                     ? replaced
                     : conjunct;
         }));

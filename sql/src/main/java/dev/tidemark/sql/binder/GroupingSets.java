@@ -1,8 +1,8 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.sql.binder.GroupingSetKeys.Key;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.sql.binder.GroupingSetKeys.Key;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.logical.PlanningContext;

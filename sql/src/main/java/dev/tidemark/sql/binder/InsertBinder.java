@@ -99,7 +99,9 @@ final class InsertBinder {
     }
 
     private Relation bindQuery(DataStatement.Insert insert, QueryNode source, List<Integer> positions) {
-        BoundQuery query = context.getSessionCalls().bindInsertedQuery(source, () -> new QueryBinder(context).bindQuery(source, outer)).moveOrderToRelation(context);
+        BoundQuery query = context.getSessionCalls()
+                .bindInsertedQuery(source, () -> new QueryBinder(context).bindQuery(source, outer))
+                .moveOrderToRelation(context);
         checkWidth(insert.columnNames(), query.outputs().size(), positions);
         for (int index = 0; index < query.outputs().size(); index++) {
             values.put(

@@ -2,6 +2,7 @@ package dev.tidemark.sql.binder;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SchemaReferences;
@@ -62,6 +63,11 @@ public final class SchemaTracker implements RelationResolver {
         TypeDefinition definition = UserTypes.getDefinition(getTypeCatalog(), reference);
         typeIds.add(definition.id());
         return definition;
+    }
+
+    @Override
+    public boolean hasReached(ClusterVersion version) {
+        return catalog.hasReached(version);
     }
 
     @Override

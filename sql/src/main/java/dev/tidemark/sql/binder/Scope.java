@@ -266,7 +266,9 @@ final class Scope {
             return null;
         }
         if (reference.relationName() instanceof String relationName) {
-            return reference.name().equals(ExpressionNode.ColumnReference.WHOLE_ROW) ? findRowFields(relationName) : null;
+            return reference.name().equals(ExpressionNode.ColumnReference.WHOLE_ROW)
+                    ? findRowFields(relationName)
+                    : null;
         }
         for (Scope scope = this; scope != null; scope = scope.parent) {
             if (scope.hasOwnColumn(reference.name())) {

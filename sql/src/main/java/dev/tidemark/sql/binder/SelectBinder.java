@@ -1,8 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import java.util.TreeSet;
-import java.util.Set;
-import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -16,13 +13,14 @@ import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.logical.Repeatability;
 import dev.tidemark.sql.logical.RowOrders;
 import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.syntax.ExpressionNode;
 import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /** Binds one SELECT. Its clauses apply in the order FROM, WHERE, GROUP BY, HAVING, window functions, set-returning functions, DISTINCT and LIMIT. */
@@ -128,7 +126,8 @@ final class SelectBinder {
         outputs = new ArrayList<>(outputs);
         for (int index = 0; index < outputs.size(); index++) {
             if (select.distinct() || indexes.contains(index)) {
-                outputs.set(index, context.getSessionCalls().expandSequenceCalls(outputs.get(index), context, deferred));
+                outputs.set(
+                        index, context.getSessionCalls().expandSequenceCalls(outputs.get(index), context, deferred));
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.sql.syntax.QueryNode;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.catalog.Catalog;
@@ -13,6 +12,7 @@ import dev.tidemark.sql.function.SequenceFunctions;
 import dev.tidemark.sql.function.SessionFunctions;
 import dev.tidemark.sql.logical.Relations;
 import dev.tidemark.sql.plan.AggregateCall;
+import dev.tidemark.sql.syntax.QueryNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,11 +1,11 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.sql.binder.GroupedPredicates.Marker;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.sql.binder.GroupedPredicates.Marker;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;

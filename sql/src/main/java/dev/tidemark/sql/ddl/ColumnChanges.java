@@ -1,7 +1,5 @@
 package dev.tidemark.sql.ddl;
 
-import dev.tidemark.sql.expression.Expression;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Streams;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -15,6 +13,7 @@ import dev.tidemark.sql.catalog.ColumnDefinition.DefaultRounding;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.catalog.ViewFragment;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.Casts;
 import dev.tidemark.sql.logical.ColumnSets;
@@ -30,6 +29,7 @@ import dev.tidemark.sql.syntax.ExpressionNode;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for the type and the identity of a column. */
 final class ColumnChanges {

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.ddl;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Iterables;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -31,6 +30,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Plans DDL. Names are resolved when a step is applied, so the result does not depend on a catalog version. */
 public final class DdlPlanner {
@@ -227,7 +227,8 @@ public final class DdlPlanner {
         if (!context.getLockedQueries().listRows().isEmpty()) {
             throw SqlException.createUnsupported("a locking clause with CREATE TABLE AS");
         }
-        List<Definition.ColumnSpecification> columns = IntStream.range(0, query.names().size())
+        List<Definition.ColumnSpecification> columns = IntStream.range(
+                        0, query.names().size())
                 .mapToObj(index -> new Definition.ColumnSpecification(
                         query.names().get(index), query.getDeclaredType(catalog, index), false, null, null, null))
                 .toList();

@@ -363,7 +363,9 @@ final class TableEditor {
         ExpressionNode value = set.value();
         replaceColumn(
                 position,
-                column -> ColumnChanges.setDefault(column.withSequence(null, false, false, null), value == null ? null : binder.bindDefault(value, column)));
+                column -> ColumnChanges.setDefault(
+                        column.withSequence(null, false, false, null),
+                        value == null ? null : binder.bindDefault(value, column)));
     }
 
     private void setNotNull(int position, boolean notNull) {

@@ -1,9 +1,5 @@
 package dev.tidemark.sql.ddl;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
-import java.util.function.Function;
-import dev.tidemark.sql.function.ComputedKeys;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -20,6 +16,7 @@ import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.function.CastContext;
 import dev.tidemark.sql.function.Casts;
+import dev.tidemark.sql.function.ComputedKeys;
 import dev.tidemark.sql.function.ExpressionPrinter;
 import dev.tidemark.sql.logical.Predicates;
 import dev.tidemark.sql.parser.StatementParser;
@@ -42,7 +39,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the changes of one ALTER TABLE that stored rows cannot follow, and plans the copy of those rows into a new table. */
 final class TableRewrite {
@@ -141,11 +141,15 @@ final class TableRewrite {
         UnaryOperator<Expression> keyRebinder =
                 key -> rebindExpression(key, position, table, converted, binder::bindIndexKey);
         UnaryOperator<Expression> predicateRebinder = predicate -> rebindExpression(
-                ComputedKeys.removeSessionZone(predicate, ComputedKeys::isFixedZone), position, table, converted, binder::bindIndexPredicate);
+                ComputedKeys.removeSessionZone(predicate, ComputedKeys::isFixedZone),
+                position,
+                table,
+                converted,
+                binder::bindIndexPredicate);
         Map<String, TableDefinition.Index> indexes = new LinkedHashMap<>();
         table.indexes()
-                .forEach(index ->
-                        indexes.put(index.name(), IndexOptions.convertIndex(index, converted, keyRebinder, predicateRebinder)));
+                .forEach(index -> indexes.put(
+                        index.name(), IndexOptions.convertIndex(index, converted, keyRebinder, predicateRebinder)));
         TableDefinition result = converted
                 .withChecks(table.checks().stream()
                         .map(check ->
@@ -181,7 +185,8 @@ final class TableRewrite {
         String text = ExpressionPrinter.printExpression(expression, columnNames);
         // A number keeps its type only if the expression needs that, so it usually follows the column.
         for (String candidate : List.of(text, ExpressionPrinter.printWithTypedNumbers(expression, columnNames))) {
-            if (parseEquivalent(candidate, expression, node -> binder.apply(node, table)) instanceof ExpressionNode node) {
+            if (parseEquivalent(candidate, expression, node -> binder.apply(node, table))
+                    instanceof ExpressionNode node) {
                 return binder.apply(node, converted);
             }
         }

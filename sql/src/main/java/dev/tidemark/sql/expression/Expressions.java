@@ -21,8 +21,13 @@ public final class Expressions {
     public static final String STARTS_WITH = "starts_with(text,text)";
     private static final Set<String> PREFIX_TESTS = Set.of(STARTS_WITH, "^@(text,text)");
 
-    /** These return one of their operands, and have its type. */
-    private static final Set<String> SELECTING_FUNCTIONS = Set.of("$greatest(record)", "$least(record)", "$nullif(any,any)");
+    /** These return an operand or a part of one, so their type follows from the operands. */
+    private static final Set<String> SELECTING_FUNCTIONS = Set.of(
+            "$greatest(record)",
+            "$least(record)",
+            "$nullif(any,any)",
+            "$subscript(anyarray,int4,int4)",
+            "$slice(anyarray,int4,int4)");
 
     private Expressions() {}
 

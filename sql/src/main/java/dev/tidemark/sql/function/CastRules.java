@@ -16,7 +16,6 @@ import dev.tidemark.sql.value.Integers;
 import dev.tidemark.sql.value.Json;
 import dev.tidemark.sql.value.JsonText;
 import dev.tidemark.sql.value.Numerics;
-import dev.tidemark.sql.value.SingleByteChars;
 import dev.tidemark.sql.value.ValueErrors;
 import dev.tidemark.sql.value.ValueFormats;
 import java.math.BigDecimal;
@@ -195,11 +194,7 @@ final class CastRules {
                         keepsValue ? IDENTITY : createParser(target));
             }
             Converter fromText = target == TypeKind.BPCHAR ? createParser(target) : IDENTITY;
-            addRule(
-                    TypeKind.CHAR,
-                    target,
-                    target == TypeKind.TEXT ? IMPLICIT : ASSIGNMENT,
-                    (value, zone) -> fromText.convertValue(SingleByteChars.formatText((String) value), zone));
+            addRule(TypeKind.CHAR, target, target == TypeKind.TEXT ? IMPLICIT : ASSIGNMENT, fromText);
             addRule(target, TypeKind.CHAR, ASSIGNMENT, createParser(TypeKind.CHAR));
             addRule(
                     TypeKind.BOOLEAN,
@@ -251,6 +246,6 @@ final class CastRules {
 
     private static Converter createParser(TypeKind target) {
         SqlType type = SqlType.of(target);
-        return (value, zone) -> ValueFormats.parseText((String) value, type, zone);
+        return (value, zone) -> ValueFormats.castText((String) value, type, zone);
     }
 }

@@ -257,13 +257,13 @@ public final class Casts {
         if (sourceCategory == TypeCategory.UNKNOWN || sourceCategory == TypeCategory.STRING) {
             return new Rule(
                     sourceCategory == TypeCategory.UNKNOWN ? CastContext.IMPLICIT : CastContext.EXPLICIT,
-                    (value, zone) -> ValueFormats.parseText((String) value, plainTarget, zone));
+                    (value, zone) -> ValueFormats.castText((String) value, plainTarget, zone));
         }
         if (TypeCategory.getCategory(target) == TypeCategory.STRING) {
             return new Rule(
                     CastContext.ASSIGNMENT,
                     (value, zone) ->
-                            ValueFormats.parseText(ValueFormats.formatText(value, source, zone), plainTarget, zone));
+                            ValueFormats.castText(ValueFormats.formatText(value, source, zone), plainTarget, zone));
         }
         return null;
     }

@@ -34,20 +34,14 @@ final class DateTimeFunctions {
         for (String hidden : List.of("", ",#2,$zone")) {
             registry.defineVariadic(
                     "timezone(text,timestamptz" + hidden + "):timestamp",
-                    arguments -> DateTimes.toLocal(arguments.getLong(1), getNamedZone(arguments)));
+                    arguments -> DateTimes.toLocal(arguments.getLong(1), getNamedZone(arguments, 0)));
             registry.defineVariadic(
                     "timezone(text,timestamp" + hidden + "):timestamptz",
-                    arguments -> DateTimes.toInstant(arguments.getLong(1), getNamedZone(arguments)));
+                    arguments -> DateTimes.toInstant(arguments.getLong(1), getNamedZone(arguments, 0)));
             registry.defineVariadic(
                     "date_trunc(text,timestamptz,text" + hidden + "):timestamptz",
                     arguments -> TimeFields.truncateTimestamp(
-                            arguments.getText(0),
-                            arguments.getLong(1),
-                            // Unlike timezone, it checks the zone of an infinite value too.
-                            TimeZones.getNamedZone(
-                                    arguments.getText(2),
-                                    DateTimes.isInfinite(arguments.getLong(1)) ? 0 : arguments.getLong(1),
-                                    arguments.getZone())));
+                            arguments.getText(0), arguments.getLong(1), getNamedZone(arguments, 2)));
         }
         registry.define("date_trunc(text,interval):interval", TimeFields::truncateInterval);
         registry.define("isfinite(date):bool", (Long day) -> !DateTimes.isInfinite(day));
@@ -66,11 +60,11 @@ final class DateTimeFunctions {
     }
 
     /** Returns the zone that the argument at {@code nameIndex} names for the timestamp at index 1. */
-    private static ZoneId getNamedZone(Arguments arguments) {
+    private static ZoneId getNamedZone(Arguments arguments, int nameIndex) {
         long timestamp = arguments.getLong(1);
         return DateTimes.isInfinite(timestamp)
                 ? ZoneOffset.UTC
-                : TimeZones.getNamedZone(arguments.getText(0), timestamp, arguments.getZone());
+                : TimeZones.getNamedZone(arguments.getText(nameIndex), timestamp, arguments.getZone());
     }
 
     private static void defineIntervalArithmetic(FunctionRegistry registry) {

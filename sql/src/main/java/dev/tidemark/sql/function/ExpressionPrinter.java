@@ -1,8 +1,6 @@
 package dev.tidemark.sql.function;
 
 import com.google.common.base.Ascii;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import com.google.common.base.CharMatcher;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
@@ -16,6 +14,8 @@ import dev.tidemark.sql.value.ValueFormats;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -49,7 +49,8 @@ public final class ExpressionPrinter {
                 || (key instanceof Expression.Call call
                         && !isOperator(call)
                         && !isImplicitCast(call)
-                        && !Casts.isCast(call));
+                        && !Casts.isCast(call)
+                        && !call.function().equals(SystemFunctions.TO_CHAR));
         return isBare ? text : "(" + text + ")";
     }
 
@@ -100,8 +101,10 @@ public final class ExpressionPrinter {
         }
         String text = ValueFormats.formatText(value, type, ZoneOffset.UTC);
         // Without a length, the type character would mean character(1).
-        String typeName = type.kind() == TypeKind.BPCHAR ? "bpchar" + (type.isArray() ? "[]" : "") : TypeNames.quoteType(type);
-        return !castsNumbers && value instanceof Number number
+        String typeName =
+                type.kind() == TypeKind.BPCHAR ? "bpchar" + (type.isArray() ? "[]" : "") : TypeNames.quoteType(type);
+        return !castsNumbers
+                        && value instanceof Number number
                         && Double.isFinite(number.doubleValue())
                         && TypeCategory.getCategory(type) == TypeCategory.NUMBER
                 ? text
@@ -118,7 +121,7 @@ public final class ExpressionPrinter {
         if (isImplicitCast(call)) {
             return printNode(call.arguments().getFirst());
         }
-        if (Casts.isCast(call)) {
+        if (Casts.isCast(call) || call.function().equals(SystemFunctions.TO_CHAR)) {
             return printOperand(call.arguments().getFirst()) + "::" + TypeNames.quoteType(call.type());
         }
         String function = call.function();
@@ -141,10 +144,14 @@ public final class ExpressionPrinter {
         }
         return switch (name) {
             case "greatest", "least" ->
-                Ascii.toUpperCase(name) + "(" + printList(arguments.getFirst() instanceof Expression.Tuple tuple ? tuple.elements() : arguments) + ")";
+                Ascii.toUpperCase(name) + "("
+                        + printList(
+                                arguments.getFirst() instanceof Expression.Tuple tuple ? tuple.elements() : arguments)
+                        + ")";
             case "subscript" -> printContainer(arguments.getFirst()) + "[" + printNode(arguments.get(1)) + "]";
             case "slice" ->
-                printContainer(arguments.getFirst()) + "[" + printNode(arguments.get(1)) + ":" + printNode(arguments.get(2)) + "]";
+                printContainer(arguments.getFirst()) + "[" + printNode(arguments.get(1)) + ":"
+                        + printNode(arguments.get(2)) + "]";
             case "position" ->
                 "POSITION(" + printOperand(arguments.getLast()) + " IN " + printOperand(arguments.getFirst()) + ")";
             case "extract" ->

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.function;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -154,6 +155,12 @@ public final class Functions {
                 relations.noteLiteral(object.getLong(0));
             }
             return lookUp;
+        }
+        if (type.equals(SqlType.of(TypeKind.CHAR))
+                && TypeCategory.getCategory(source) == TypeCategory.STRING
+                && relations.hasReached(ClusterVersion.V0_6)) {
+            return new Expression.Call(
+                    SystemFunctions.TO_CHAR, List.of(castExpression(operand, SqlType.TEXT, context)), type);
         }
         if (operand instanceof Expression.Parameter parameter
                 && source.equals(SqlType.UNKNOWN)

@@ -1,5 +1,6 @@
 package dev.tidemark.sql.function;
 
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
 
@@ -17,6 +18,10 @@ public interface RelationResolver {
     /** Returns the expression for {@code statement_timestamp()}, which depends only on the cluster version. */
     default Expression getStatementStart() {
         return getTypeCatalog().selectStatementStart();
+    }
+
+    default boolean hasReached(ClusterVersion version) {
+        return getTypeCatalog().hasReached(version);
     }
 
     /** Reports the OID to which a literal has resolved. */

@@ -1,13 +1,13 @@
 package dev.tidemark.sql.logical;
 
 import dev.tidemark.sql.catalog.ColumnDefinition;
-import java.util.function.Predicate;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.plan.Plan.JoinKind;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** What is known about the rows of a relation without reading them. Each answer errs toward knowing nothing. */
@@ -90,11 +90,13 @@ public final class RelationProperties {
         switch (relation) {
             case Relation.Scan scan ->
                 IntStream.range(0, scan.columns().size())
-                        .filter(position -> isIncluded.test(scan.table().columns().get(position)))
+                        .filter(position ->
+                                isIncluded.test(scan.table().columns().get(position)))
                         .forEach(
                                 position -> ids.set(scan.columns().get(position).index()));
             case Relation.Join join when join.kind() == JoinKind.FULL -> {}
-            case Relation.Join join when join.kind() != JoinKind.INNER -> ids.or(findPreservedColumns(join.left(), isIncluded));
+            case Relation.Join join
+            when join.kind() != JoinKind.INNER -> ids.or(findPreservedColumns(join.left(), isIncluded));
             default -> Relations.getInputs(relation).forEach(input -> ids.or(findPreservedColumns(input, isIncluded)));
         }
         return ids;

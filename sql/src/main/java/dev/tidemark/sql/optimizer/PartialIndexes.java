@@ -1,12 +1,12 @@
 package dev.tidemark.sql.optimizer;
 
-import dev.tidemark.sql.function.ComputedKeys;
 import com.google.common.collect.Streams;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.function.ComputedKeys;
 import dev.tidemark.sql.function.ConstantFolder;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.logical.Predicates;

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.parser;
 
-import java.util.regex.Pattern;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -42,12 +41,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one statement that changes the catalog. */
 final class DefinitionBuilder {
-    private static final Pattern STORAGE_PARAMETER = Pattern.compile("fillfactor|parallel_workers|(toast[._]|(log_)?(auto)?vacuum_).+");
+    private static final Pattern STORAGE_PARAMETER =
+            Pattern.compile("fillfactor|parallel_workers|(toast[._]|(log_)?(auto)?vacuum_).+");
 
     private static final Map<String, SqlType> SERIAL_TYPES = Map.of(
             "smallserial",
@@ -286,7 +287,9 @@ final class DefinitionBuilder {
         Map<String, List<String>> options = Options.buildOptions(
                 create.withOptions() == null ? List.of() : create.withOptions().option());
         boolean resultTable = materialized && Options.removeBoolean(options, "result_table", false);
-        options.keySet().removeIf(name -> materialized && STORAGE_PARAMETER.matcher(name).matches());
+        options.keySet()
+                .removeIf(
+                        name -> materialized && STORAGE_PARAMETER.matcher(name).matches());
         Options.checkEmpty(options, materialized ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW");
         return new Definition.CreateView(
                 Tokens.getQualifiedName(create.qualifiedName()),

@@ -203,7 +203,9 @@ final class ExpressionBuilder {
             case LiteralContext literal -> buildLiteral(literal.token);
             case SqlParser.WholeRowContext row ->
                 new ExpressionNode.ColumnReference(
-                        Tokens.getName(row.identifier()), ExpressionNode.ColumnReference.WHOLE_ROW, Tokens.getPosition(row.getStart()));
+                        Tokens.getName(row.identifier()),
+                        ExpressionNode.ColumnReference.WHOLE_ROW,
+                        Tokens.getPosition(row.getStart()));
             case ColumnContext column -> buildColumn(column.qualifiedName());
             case BinaryContext binary ->
                 buildBinary(getSymbol(binary.operator), buildOperand(binary.left), binary.right, binary.operator);

@@ -19,7 +19,8 @@ final class Options {
         for (OptionContext option : contexts) {
             addOption(
                     options,
-                    (option.namespace == null ? "" : Tokens.getName(option.namespace) + ".") + Tokens.getName(option.name),
+                    (option.namespace == null ? "" : Tokens.getName(option.namespace) + ".")
+                            + Tokens.getName(option.name),
                     option.optionValue() != null
                             ? List.of(getValue(option.optionValue()))
                             : option.star != null ? List.of("*") : Tokens.getNames(option.identifier()));

@@ -1,8 +1,8 @@
 package dev.tidemark.sql.plan;
 
-import dev.tidemark.core.SqlState;
-import dev.tidemark.core.SqlError;
 import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.SqlError;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.core.codec.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,8 @@ public record ConstraintTiming(
         @Since(ClusterVersion.V0_6) @Nullable String newName) {
     /** Returns the error of DDL whose pending check has found {@code violation}, which a later statement could still have repaired. */
     public static SqlError createPendingCheckError(SqlError violation) {
-        return SqlError.of(SqlState.OBJECT_IN_USE, "cannot drop or replace a foreign key whose deferred check would fail")
+        return SqlError.of(
+                        SqlState.OBJECT_IN_USE, "cannot drop or replace a foreign key whose deferred check would fail")
                 .withDetail(violation.message())
                 .withHint("Run this statement before the deferred write, or once the key holds again.");
     }

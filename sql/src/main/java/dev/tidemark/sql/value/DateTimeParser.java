@@ -34,12 +34,12 @@ final class DateTimeParser {
                     "(?<year>\\d{3,7})([-/.])(?<month>\\d{1,2}|[a-z]{3,9})\\2(?<day>\\d{1,2})",
                     "(?<month>\\d{1,2})([-/.])(?<day>\\d{1,2})\\2(?<year>\\d{2,7})",
                     "(?<year>\\d{4}|\\d{2})(?<month>\\d{2})(?<day>\\d{2})",
-                    MONTH_NAME + "-(?<day>\\d{1,2})-(?<year>\\d{2,7})",
-                    MONTH_NAME + "\\s+(?<day>\\d{1,2})[,\\s]+(?<year>\\d{2,7})",
+                    MONTH_NAME + "(?:-|\\s+)(?<day>\\d{1,2})(?:-|[,\\s]+)(?<year>\\d{2,7})",
                     "(?<day>\\d{1,2})-" + MONTH_NAME + "-(?<year>\\d{2,7})",
                     "(?<day>\\d{1,2})\\s+" + MONTH_NAME + "[,\\s]+(?<year>\\d{2,7})")
             .map(form -> Pattern.compile(form + "(?![\\d:-])"))
             .toList();
+    private static final Pattern MIXED_SEPARATORS = Pattern.compile("[a-z]+(?:-\\d+[,\\s]+|\\s+\\d+-)\\d+");
     private static final Pattern TIME = Pattern.compile(
             "[\\s,]*t?(?:(\\d{1,2}):(\\d{1,2})(?::(\\d{1,2})(\\.\\d*)?)?|(\\d\\d)(\\d\\d)(\\d\\d)?(\\.\\d+)?)(?:\\s*([ap])m\\b)?");
     private static final Pattern ERA = Pattern.compile("\\s*(bc|ad)\\b");
@@ -55,20 +55,22 @@ final class DateTimeParser {
     private final String input;
     private final TypeKind kind;
     private final String text;
+    private final boolean acceptsMixedSeparators;
     private int position;
 
-    private DateTimeParser(String input, TypeKind kind) {
+    private DateTimeParser(String input, TypeKind kind, boolean acceptsMixedSeparators) {
+        this.acceptsMixedSeparators = acceptsMixedSeparators;
         this.input = input;
         this.kind = kind;
         this.text = input.strip().toLowerCase(Locale.ROOT);
     }
 
     /** {@code zone} applies to a {@code timestamptz} that names none. */
-    static long parseText(String input, TypeKind kind, ZoneId zone) {
+    static long parseText(String input, TypeKind kind, ZoneId zone, boolean acceptsMixedSeparators) {
         if (input.length() > MAX_INPUT_LENGTH) {
             throw ValueErrors.createInvalidSyntax(kind, input);
         }
-        DateTimeParser parser = new DateTimeParser(input, kind);
+        DateTimeParser parser = new DateTimeParser(input, kind, acceptsMixedSeparators);
         if (UNSUPPORTED_FORM.matcher(parser.text).matches()) {
             throw SqlException.createUnsupported("the date or time format of " + ValueErrors.quoteInput(input));
         }
@@ -122,6 +124,10 @@ final class DateTimeParser {
         for (Pattern form : DATE_FORMS) {
             Matcher matcher = matchNext(form);
             if (matcher != null) {
+                if (!acceptsMixedSeparators
+                        && MIXED_SEPARATORS.matcher(matcher.group()).matches()) {
+                    throw ValueErrors.createInvalidSyntax(kind, input);
+                }
                 return matcher;
             }
         }

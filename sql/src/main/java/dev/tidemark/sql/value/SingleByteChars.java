@@ -1,42 +1,34 @@
 package dev.tidemark.sql.value;
 
-import dev.tidemark.core.SqlException;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 
-/** The text form of {@code "char"}. A value is a string of at most one character, and stands for the first byte of that in UTF-8. */
+/**
+ * The values of {@code "char"}. Each is its own text: empty, an ASCII character, or the octal escape of another byte. The casts of
+ * release 0.5.0 yield any single character instead.
+ */
 public final class SingleByteChars {
     private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\[0-3][0-7]{2}");
     private static final int MIN_NON_ASCII = 0x80;
+    private static final int OCTAL_RADIX = 8;
 
     private SingleByteChars() {}
 
-    static String parseText(String text) {
-        int value = OCTAL_ESCAPE.matcher(text).matches() ? Integer.parseInt(text.substring(1), 8) : getFirstByte(text);
-        if (value < MIN_NON_ASCII) {
-            return value == 0 ? "" : Character.toString(value);
+    public static String parseText(String text) {
+        int value = getFirstByte(text);
+        if (value >= MIN_NON_ASCII) {
+            return "\\" + Integer.toOctalString(value);
         }
-        if (value < 0xC2 || value > 0xF4) {
-            throw SqlException.createUnsupported("the \"char\" value " + text + ", which starts no UTF-8 character,");
-        }
-        // This is the least code point whose encoding starts with that byte.
-        return Character.toString(
-                value < 0xE0
-                        ? (value & 0x1F) << 6
-                        : value < 0xF0
-                                ? Math.max((value & 0x0F) << 12, 0x800)
-                                : Math.max((value & 0x07) << 18, 0x10000));
+        return value == 0 ? "" : Character.toString(value);
     }
 
-    private static int getFirstByte(String text) {
+    /** Returns the byte that {@code text} escapes, or else its first byte in UTF-8, or 0 if it is empty. */
+    static int getFirstByte(String text) {
+        if (OCTAL_ESCAPE.matcher(text).matches()) {
+            return Integer.parseInt(text.substring(1), OCTAL_RADIX);
+        }
         return text.isEmpty()
                 ? 0
                 : Byte.toUnsignedInt(Character.toString(text.codePointAt(0)).getBytes(StandardCharsets.UTF_8)[0]);
-    }
-
-    public static String formatText(String value) {
-        return value.isEmpty() || value.charAt(0) < MIN_NON_ASCII
-                ? value
-                : "\\" + Integer.toOctalString(getFirstByte(value));
     }
 }

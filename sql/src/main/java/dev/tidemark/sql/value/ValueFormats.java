@@ -60,17 +60,29 @@ public final class ValueFormats {
 
     /** {@code zone} applies to a {@code timestamptz} that names none. */
     public static Object parseText(String text, SqlType type, ZoneId zone) {
-        return text.length() > MAX_UNMETERED_LENGTH
-                ? ValueMeter.evaluate((input, inputType) -> parseValue(input, inputType, zone), text, type)
-                : parseValue(text, type, zone);
+        return parseMetered(text, type, zone, false);
     }
 
-    private static Object parseValue(String text, SqlType type, ZoneId zone) {
+    /**
+     * As {@link #parseText}, for a cast in a plan. It must keep the results and errors of release 0.5.0, because views and indexes store
+     * them: a date may mix its separators, and a {@code "char"} is a whole character.
+     */
+    public static Object castText(String text, SqlType type, ZoneId zone) {
+        return parseMetered(text, type, zone, true);
+    }
+
+    private static Object parseMetered(String text, SqlType type, ZoneId zone, boolean isCast) {
+        return text.length() > MAX_UNMETERED_LENGTH
+                ? ValueMeter.evaluate((input, inputType) -> parseValue(input, inputType, zone, isCast), text, type)
+                : parseValue(text, type, zone, isCast);
+    }
+
+    private static Object parseValue(String text, SqlType type, ZoneId zone, boolean isCast) {
         if (type.isArray()) {
             SqlType elementType = type.toElementType();
             long[] sizeBytes = {0};
             return ArrayText.parseArray(text, element -> {
-                Object value = parseValue(element, elementType, zone);
+                Object value = parseValue(element, elementType, zone, isCast);
                 sizeBytes[0] += Row.estimateValueBytes(value);
                 ValueMeter.reserveBytes(sizeBytes[0]);
                 return value;
@@ -86,16 +98,18 @@ public final class ValueFormats {
             case TEXT, VARCHAR, UNKNOWN, VOID -> text;
             case BPCHAR -> Texts.splitPadding(text);
             case NAME -> Texts.truncateUtf8(text, MAX_NAME_LENGTH);
-            case CHAR -> SingleByteChars.parseText(text);
+            case CHAR -> isCast ? Texts.sliceCharacters(text, 0, 1) : SingleByteChars.parseText(text);
             case UUID -> parseUuid(text);
             case ENUM -> EnumValues.parseLabel(text, type);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> {
                 byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
                 long simple = IsoTimestampParser.parseBytes(bytes, 0, bytes.length, kind, zone);
                 yield Long.valueOf(
-                        simple != IsoTimestampParser.NOT_SIMPLE ? simple : DateTimeParser.parseText(text, kind, zone));
+                        simple != IsoTimestampParser.NOT_SIMPLE
+                                ? simple
+                                : DateTimeParser.parseText(text, kind, zone, isCast));
             }
-            case TIME -> Long.valueOf(DateTimeParser.parseText(text, kind, zone));
+            case TIME -> Long.valueOf(DateTimeParser.parseText(text, kind, zone, isCast));
             case INTERVAL -> IntervalParser.parseText(text);
             case BYTEA -> ByteStrings.parseText(text);
             case JSONB -> JsonText.createJsonb(JsonText.parseJson(text));
@@ -123,8 +137,8 @@ public final class ValueFormats {
         }
         return switch (type.kind()) {
             case BOOLEAN -> (Boolean) value ? "t" : "f";
-            case INT2, INT4, INT8, OID, TEXT, VARCHAR, UNKNOWN, VOID, NAME, UUID, JSON, JSONB, XID8 -> value.toString();
-            case CHAR -> SingleByteChars.formatText((String) value);
+            case INT2, INT4, INT8, OID, TEXT, VARCHAR, UNKNOWN, VOID, NAME, CHAR, UUID, JSON, JSONB, XID8 ->
+                value.toString();
             case PG_LSN -> LsnFormat.formatText((Long) value);
             case ENUM -> EnumValues.getLabel((String) value);
             case FLOAT4, FLOAT8 -> Floats.formatText((Double) value, type.kind());

@@ -147,6 +147,8 @@ class MigrationToolsTest {
                 "SELECT * FROM notes ORDER BY body",
                 "SELECT * FROM lanes ORDER BY mode",
                 "SELECT * FROM land_lanes",
+                "SELECT * FROM note_documents, note_count ORDER BY 1",
+                "SELECT pubname, tablename FROM pg_publication_tables",
                 "SELECT classoid, objsubid, description FROM pg_description WHERE objoid >= 16384 ORDER BY 3",
                 "SELECT * FROM tender_counts ORDER BY name",
                 "SELECT conname, contype FROM pg_constraint WHERE connamespace = 2200 AND contype <> 'n' ORDER BY 1")) {
@@ -168,5 +170,7 @@ class MigrationToolsTest {
         assertThat(runPsql(toLibpqUrl(url), writes)).isEqualTo(runPsql(toLibpqUrl(sourceUrl), writes));
         assertThat(runPsql(toLibpqUrl(url), "EXPLAIN SELECT * FROM tenders WHERE id = 7"))
                 .contains("Key lookup on tenders");
+        // Flyway's clean drops no publication.
+        runPsql(toLibpqUrl(url), "DROP PUBLICATION billing");
     }
 }

@@ -48,6 +48,8 @@ class ScriptedStatementTest extends ThreeNodeFixture {
         "sequence-bounds-and-names.sql, false",
         "invalid-input.sql, false",
         "invalid-input.sql, true",
+        "valid-definitions.sql, false",
+        "valid-definitions.sql, true",
         "enums.sql, false",
         "enums.sql, true",
         "domains.sql, false",
