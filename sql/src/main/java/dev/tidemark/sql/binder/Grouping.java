@@ -236,7 +236,7 @@ final class Grouping {
         Expression filter = rewrite(having);
         Map<Integer, Expression> replacements = new HashMap<>();
         keysByGroupingArgument.forEach((argument, key) -> {
-            if (!deferred.hasOwnValues(argument)) {
+            if (repeatedKeys.findOriginal(argument) == null) {
                 replacements.put(getKeyColumn(argument).index(), getKeyColumn(key));
             }
         });
