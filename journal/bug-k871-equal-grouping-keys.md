@@ -16,7 +16,7 @@ by comparing all pairs of 52 expressions, as an output and as a key, and 1,500 r
 | `a IN (SELECT ...)`, `(a, b) < (2, 1)`, `(SELECT a = 1)` | They contain no key `a IS NULL`, `a < 2` or `a = 1`. They were NULL in rows that have an `a` |
 | `NOT a = 1`, `a + 1.5` | They match the keys `a <> 1` and `a::numeric` |
 
-**Not copied.** With DISTINCT over two equal outputs, PostgreSQL's plan may compare only one of them. Tidemark compares both, and DISTINCT ON sorts by the outputs that it names.
+**Not copied.** One of the random queries still differs: PostgreSQL computes a window over rows that are sorted by the other key, so it splits its partitions. With DISTINCT over two equal outputs, PostgreSQL's plan may compare only one of them. Tidemark compares both, and DISTINCT ON sorts by the outputs that it names.
 
 **Cost.** None for queries without grouping sets. The raise of the cluster version already plans the views with grouping sets again.
 
