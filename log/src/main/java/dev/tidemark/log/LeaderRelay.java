@@ -57,7 +57,7 @@ public final class LeaderRelay {
         });
     }
 
-    static <Q, R> CompletableFuture<R> callLeader(
+    public static <Q, R> CompletableFuture<R> callLeader(
             Transport transport,
             NodeAddress relay,
             NodeAddress leader,

@@ -38,7 +38,8 @@ public interface ReplicatedLog {
 
     /**
      * Changes the Raft membership to {@code replicas}. The future fails if this replica is not the leader, or if {@code replicas}
-     * omits it; it then transfers the leadership, so that its successor can make the change.
+     * omits it; it then transfers the leadership, so that its successor can make the change. It also fails if an added
+     * replica has not copied the log as a learner.
      */
     CompletableFuture<Empty> changeReplicas(List<NodeAddress> replicas);
 }

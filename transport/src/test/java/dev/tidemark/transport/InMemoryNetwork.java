@@ -26,6 +26,7 @@ public final class InMemoryNetwork implements AutoCloseable {
     private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
     private final Set<NodeAddress> isolatedNodes = ConcurrentHashMap.newKeySet();
     private final Map<NodeAddress, Lane> blockedLanesBySource = new ConcurrentHashMap<>();
+    private final Map<NodeAddress, Integer> maxBytesByTarget = new ConcurrentHashMap<>();
     private final Map<NodeAddress, Long> delayMillisBySource = new ConcurrentHashMap<>();
     private final HashedWheelTimer timer =
             new HashedWheelTimer(new DefaultThreadFactory("in-memory-timeout", true), 5, TimeUnit.MILLISECONDS);
@@ -56,6 +57,11 @@ public final class InMemoryNetwork implements AutoCloseable {
         blockedLanesBySource.put(source, lane);
     }
 
+    /** Drops the requests and responses of over {@code maxBytes} that are sent to {@code target}. */
+    public void limitMessageSize(NodeAddress target, int maxBytes) {
+        maxBytesByTarget.put(target, maxBytes);
+    }
+
     /** Drops all messages between {@code address} and other nodes. */
     public void isolateNode(NodeAddress address) {
         isolatedNodes.add(address);
@@ -70,6 +76,7 @@ public final class InMemoryNetwork implements AutoCloseable {
         blockedLinks.clear();
         blockedLanesBySource.clear();
         isolatedNodes.clear();
+        maxBytesByTarget.clear();
     }
 
     @Override
@@ -87,6 +94,10 @@ public final class InMemoryNetwork implements AutoCloseable {
         }
         ByteWriter writer = new ByteWriter(256);
         encoder.accept(writer);
+        if (maxBytesByTarget.get(target.address) instanceof Integer maxBytes
+                && writer.toByteArray().length > maxBytes) {
+            return;
+        }
         Runnable delivery = () -> target.executors.get(lane.ordinal()).execute(() -> {
             if (target.isRunning()) {
                 decoder.accept(new ByteReader(writer.toByteArray()));

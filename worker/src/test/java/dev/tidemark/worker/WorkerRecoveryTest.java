@@ -474,7 +474,9 @@ class WorkerRecoveryTest {
                             false,
                             Map.of(nodeId, timestamp),
                             0,
-                            null));
+                            null,
+                            null,
+                            Map.of()));
         }
     }
 

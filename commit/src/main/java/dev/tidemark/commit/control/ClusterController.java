@@ -54,7 +54,8 @@ public final class ClusterController {
     private final SequencerClock clock;
     private final Retention retention;
     private final CapacityFilter capacities;
-    private final PausedGateways pausedGateways;
+    private final PausedNodes pausedGateways;
+    private final MembershipController members;
     private final StallDetector stalls;
     private final SlotController slots;
     private final AssignmentVersions assignments = new AssignmentVersions();
@@ -65,6 +66,14 @@ public final class ClusterController {
 
     /** When each hold of a reader that is no gateway was last renewed. */
     private final TreeMap<Long, Long> holdMillisByTimestamp = new TreeMap<>();
+
+    /** How long each node had been silent at the last heartbeat that any leader answered for this replica. */
+    private volatile Map<Integer, Long> reportedSilences = Map.of();
+
+    /** The value of {@link #reportedSilences} when this replica began to lead. */
+    private Map<Integer, Long> inheritedSilences = Map.of();
+
+    private Map<Integer, Long> silenceMillisByNodeId = Map.of();
 
     private boolean leading;
     private long leadingSinceMillis;
@@ -84,7 +93,6 @@ public final class ClusterController {
     private DiskPolicy disks = new DiskPolicy(Topology.UNINITIALIZED, Map.of());
     private @Nullable DiskLimits diskLimits;
     private CompletableFuture<?> topologyChange = CompletableFuture.completedFuture(null);
-    private CompletableFuture<?> replicaChange = CompletableFuture.completedFuture(null);
 
     public ClusterController(ControlOptions options, ControlledLog log, SequencerClock clock) {
         this.options = options;
@@ -92,7 +100,8 @@ public final class ClusterController {
         this.clock = clock;
         this.retention = new Retention(options);
         this.capacities = new CapacityFilter(options.replicationFactor());
-        this.pausedGateways = new PausedGateways(log);
+        this.pausedGateways = new PausedNodes(log::probePort);
+        this.members = new MembershipController(log);
         this.stalls = new StallDetector(options.workerDownTimeout());
         this.slots = new SlotController(log, this::readMillis);
     }
@@ -123,6 +132,11 @@ public final class ClusterController {
         executor.scheduleWithFixedDelay(this::tickOrHalt, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    /** Lets this replica continue the timeouts of the leader that sent {@code response}, if it succeeds it. Any thread may call this. */
+    public void recordResponse(Heartbeat.Response response) {
+        reportedSilences = response.silenceMillisByNodeId();
+    }
+
     Heartbeat.Response acceptHeartbeat(Heartbeat heartbeat) {
         Topology topology = getStateAsLeader().topology();
         MembershipPolicy.checkConfiguration(topology, heartbeat.node());
@@ -133,9 +147,11 @@ public final class ClusterController {
         receipts.put(heartbeat.node().id(), new Receipt(heartbeat.withPartitions(statuses), readMillis()));
         stalls.recordHeartbeat(heartbeat, topology, readMillis());
         pausedGateways.recordHeartbeat(heartbeat.node().id());
+        members.recordHeartbeat(heartbeat.node().id());
         if (heartbeat.gateway() != null) {
             renewStages(heartbeat.gateway());
         }
+        boolean hasReachedV06 = log.getState().catalog().hasReached(ClusterVersion.V0_6);
         return new Heartbeat.Response(
                 log.getLogId(),
                 log.getTerm(),
@@ -148,7 +164,9 @@ public final class ClusterController {
                 log.getReplicas().contains(heartbeat.node().address()),
                 collectLogTimestamps(topology, lastTimestamp),
                 log.getState().catalog().clusterVersion(),
-                diskLimits);
+                diskLimits,
+                hasReachedV06 ? log.findStallReason() : null,
+                hasReachedV06 ? silenceMillisByNodeId : Map.of());
     }
 
     /** The leader's own {@code lastTimestamp} is current, so a worker retains a checkpoint before this replica is truncated up to it. */
@@ -252,6 +270,7 @@ public final class ClusterController {
         List<NodeAddress> logReplicas = log.getReplicas();
         available = health.isAvailable(state.topology());
         hasBeenAvailable |= available;
+        silenceMillisByNodeId = health.collectSilences(state.topology());
         tolerance = FaultTolerance.assess(state.topology(), health, log, options.replicationFactor());
         Topology registered = registerNodes(state.topology());
         Redundancy required = Redundancy.compute(registered, health, logReplicas, options.replicationFactor());
@@ -263,9 +282,7 @@ public final class ClusterController {
         if (mayChangeTopology) {
             advanceTopology(state.topology(), registered, health, required);
         }
-        if (replicaChange.isDone()) {
-            advanceLogReplicas(logReplicas, LogMembership.computeNext(state.topology(), health, log));
-        }
+        members.advanceMembership(state.topology(), health, nowMillis);
         long elapsedMillis = nowMillis - lastRetentionMillis;
         if (elapsedMillis >= RETENTION_INTERVAL_MILLIS) {
             lastRetentionMillis = nowMillis;
@@ -321,7 +338,9 @@ public final class ClusterController {
             archivers = new ArchiverElection();
             receipts.clear();
             pausedGateways.clearProbes();
-            stalls.clearProgress();
+            members.clearObservations();
+            inheritedSilences = reportedSilences;
+            stalls.removeExpiredProgress(nowMillis);
             renewalMillisByStageId.clear();
         }
         lastTickMillis = nowMillis;
@@ -381,16 +400,6 @@ public final class ClusterController {
     private void proposeTopology(Topology next) {
         LOGGER.info("proposing {}", next);
         topologyChange = log.proposeRecord(new ControlRecord.TopologyChanged(next));
-    }
-
-    private void advanceLogReplicas(List<NodeAddress> current, List<NodeAddress> next) {
-        if (!next.equals(current)) {
-            LOGGER.info("changing the log replicas from {} to {}", current, next);
-            replicaChange = log.changeReplicas(next).exceptionally(failure -> {
-                LOGGER.warn("cannot change the log replicas to {}: {}", next, failure.toString());
-                return null;
-            });
-        }
     }
 
     /** Dropping a stage is always safe: if its gateway is alive after all, the commit is refused and retryable. */
@@ -455,6 +464,7 @@ public final class ClusterController {
         return new NodeHealth(
                 reports,
                 nowMillis - leadingSinceMillis,
+                inheritedSilences,
                 options.workerDownTimeout(),
                 maxTruncationTimestamp,
                 stalls.collectStalledWorkers());

@@ -3,9 +3,12 @@ package dev.tidemark.commit.control;
 import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.Topology;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.VersionRange;
+import dev.tidemark.core.codec.Since;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +85,8 @@ public record Heartbeat(
      * @param isLogReplica whether the node is a member of the Raft group
      * @param logTimestampsByNodeId the last {@link Heartbeat#logTimestamp} of each node with the log role, or 0 if this leader has none
      * @param diskLimits null while a new leader may lack reports, so that the previous limits stay in effect
+     * @param stallReason why the log has committed nothing for seconds, or null
+     * @param silenceMillisByNodeId for how long no leader has had a heartbeat of each node that is not live
      */
     public record Response(
             String logId,
@@ -94,5 +99,11 @@ public record Heartbeat(
             boolean isLogReplica,
             Map<Integer, Long> logTimestampsByNodeId,
             int clusterVersion,
-            @Nullable DiskLimits diskLimits) {}
+            @Nullable DiskLimits diskLimits,
+            @Since(ClusterVersion.V0_6) @Nullable String stallReason,
+            @Since(ClusterVersion.V0_6) Map<Integer, Long> silenceMillisByNodeId) {
+        public Response {
+            silenceMillisByNodeId = Objects.requireNonNullElse(silenceMillisByNodeId, Map.of());
+        }
+    }
 }

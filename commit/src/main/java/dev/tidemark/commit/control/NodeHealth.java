@@ -8,18 +8,21 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * What the heartbeats say about the nodes at one moment.
  *
  * @param reports the last heartbeat of each node that has sent one to this leader
- * @param leadingMillis how long this leader has been receiving heartbeats, which is the silence of the other nodes
+ * @param leadingMillis how long this leader has been receiving heartbeats
+ * @param inheritedSilences how long nodes had been silent under the previous leaders, in milliseconds
  * @param maxTruncationTimestamp no log replica has been allowed to discard a later timestamp
  */
 record NodeHealth(
         Map<Integer, NodeReport> reports,
         long leadingMillis,
+        Map<Integer, Long> inheritedSilences,
         Duration downTimeout,
         long maxTruncationTimestamp,
         Set<Integer> stalledWorkers) {
@@ -30,9 +33,21 @@ record NodeHealth(
 
     /** Returns whether the node has been silent, or its worker has made no progress, for so long that the cluster stops waiting for it. */
     boolean isDown(int nodeId) {
-        NodeReport report = reports.get(nodeId);
-        return (report == null ? leadingMillis : report.ageMillis()) >= downTimeout.toMillis()
-                || stalledWorkers.contains(nodeId);
+        return getSilenceMillis(nodeId) >= downTimeout.toMillis() || stalledWorkers.contains(nodeId);
+    }
+
+    /** A node's earlier silence counts once it has had time to find this leader. */
+    long getSilenceMillis(int nodeId) {
+        return leadingMillis < NodeReport.LIVENESS_TIMEOUT_MILLIS && !reports.containsKey(nodeId)
+                ? leadingMillis
+                : getTotalSilenceMillis(nodeId);
+    }
+
+    /** Returns the silences that the next leader continues. */
+    Map<Integer, Long> collectSilences(Topology topology) {
+        return topology.nodes().values().stream()
+                .filter(node -> !isLive(node.id()))
+                .collect(Collectors.toMap(Topology.Node::id, node -> getTotalSilenceMillis(node.id())));
     }
 
     boolean isServing(int nodeId, int partition) {
@@ -105,6 +120,12 @@ record NodeHealth(
     boolean hasLiveGateway() {
         return reports.values().stream()
                 .anyMatch(report -> report.isLive() && report.heartbeat().gateway() != null);
+    }
+
+    private long getTotalSilenceMillis(int nodeId) {
+        return reports.get(nodeId) instanceof NodeReport report
+                ? report.ageMillis()
+                : leadingMillis + inheritedSilences.getOrDefault(nodeId, 0L);
     }
 
     private Optional<PartitionStatus> findStatus(int nodeId, int partition) {

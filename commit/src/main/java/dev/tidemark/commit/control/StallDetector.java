@@ -42,8 +42,9 @@ final class StallDetector {
         this.downTimeout = downTimeout;
     }
 
-    void clearProgress() {
-        workers.clear();
+    /** Progress is relative to the other replicas, so what an earlier term has observed still counts, unless it is too old. */
+    void removeExpiredProgress(long nowMillis) {
+        workers.values().removeIf(worker -> nowMillis - worker.heartbeatMillis >= downTimeout.toMillis());
     }
 
     Set<Integer> collectStalledWorkers() {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -186,9 +187,23 @@ class ClusterControllerTest {
 
         long pausedTimestamp = cluster.getState().lastTimestamp();
         cluster.nodes.get(2).paused = !isKilled;
-        cluster.runFor(
-                isKilled ? Duration.ofMillis(2 * PausedGateways.PROBE_INTERVAL_MILLIS) : Retention.MAX_READ_HOLD);
+        cluster.runFor(isKilled ? Duration.ofMillis(2 * PausedNodes.PROBE_INTERVAL_MILLIS) : Retention.MAX_READ_HOLD);
         assertThat(cluster.getState().since()).isGreaterThan(pausedTimestamp);
+    }
+
+    @Test
+    void reportsAStallAndSilencesOnlyAtTheVersionThatIntroducedThem() {
+        SimulatedController cluster = startCluster(4, 3);
+        cluster.nodes.get(4).running = false;
+        cluster.hasMajority = false;
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.lastResponse.stallReason()).isNull();
+        assertThat(cluster.lastResponse.silenceMillisByNodeId()).isEmpty();
+
+        cluster.raiseVersion();
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.lastResponse.stallReason()).isEqualTo(cluster.findStallReason());
+        assertThat(cluster.lastResponse.silenceMillisByNodeId()).isEqualTo(Map.of(4, 4_000L));
     }
 
     @Test

@@ -48,11 +48,7 @@ class LogMembershipTest {
                 .mapToObj(digit -> new NodeAddress("node", digit - '0'))
                 .toList();
         for (int step = 0; step < 5; step++) {
-            current = new LogMembership(
-                            topology,
-                            current,
-                            node -> !silent.contains(String.valueOf(node.id())),
-                            node -> silent.contains(String.valueOf(node.id())))
+            current = new LogMembership(topology, current, SimulatedController.DOWN_TIMEOUT, createObservations(silent))
                     .computeNext();
         }
         assertThat(current.stream()
@@ -74,5 +70,58 @@ class LogMembershipTest {
 
         assertThat(cluster.getReplicas()).hasSize(2);
         assertThat(cluster.truncationTimestamp).isPositive().isLessThanOrEqualTo(cluster.nodes.get(3).durableTimestamp);
+    }
+
+    @Test
+    void pausedMemberStaysUntilShortlyBeforeItCountsAsDown() {
+        SimulatedController cluster = new SimulatedController(3, 3);
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.nodes.get(2).running = false;
+        cluster.nodes.get(2).paused = true;
+
+        cluster.runFor(SimulatedController.DOWN_TIMEOUT.minusSeconds(6));
+        assertThat(cluster.getReplicas()).hasSize(3);
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.getReplicas()).hasSize(2);
+    }
+
+    @Test
+    void learnerThatStoresNothingKeepsNoOtherNodeOut() {
+        SimulatedController cluster = new SimulatedController(3, 3);
+        cluster.runFor(Duration.ofSeconds(5));
+        List<NodeAddress> founders = List.copyOf(cluster.getReplicas());
+        cluster.addNode(Set.of(Role.LOG)).storingEntries = false;
+        cluster.nodes.get(2).running = false;
+        cluster.runFor(Duration.ofSeconds(6));
+        assertThat(cluster.getReplicas()).hasSize(2);
+
+        cluster.nodes.get(2).running = true;
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getReplicas()).containsExactlyInAnyOrderElementsOf(founders);
+    }
+
+    /** The processes of the {@code silent} nodes have ended, and all others have the log. */
+    private static LogMembership.Observations createObservations(String silent) {
+        return new LogMembership.Observations() {
+            @Override
+            public boolean isLive(Node node) {
+                return !silent.contains(String.valueOf(node.id()));
+            }
+
+            @Override
+            public boolean hasCopiedLog(Node node) {
+                return true;
+            }
+
+            @Override
+            public long getSilenceMillis(Node node) {
+                return isLive(node) ? 0 : LogMembership.SILENCE_MILLIS;
+            }
+
+            @Override
+            public boolean mayBePaused(Node node) {
+                return false;
+            }
+        };
     }
 }

@@ -10,6 +10,7 @@ import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.commit.sequencer.SequencerClock;
 import dev.tidemark.commit.slot.SlotChange;
 import dev.tidemark.core.Bytes;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -37,6 +38,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     boolean leading = true;
     long term = 1;
     long truncationTimestamp;
+    Heartbeat.@Nullable Response lastResponse;
     long maxLogTimestamp = Long.MAX_VALUE;
     long wallOffsetMicros;
     Topology proposedTopology = Topology.UNINITIALIZED;
@@ -52,6 +54,7 @@ final class SimulatedController implements ControlledLog, SequencerClock {
 
     private ClusterState state = ClusterState.INITIAL;
     private List<NodeAddress> logReplicas = new ArrayList<>();
+    private List<NodeAddress> learners = List.of();
     private long nowMillis;
     long maxTruncationTimestamp;
     /** Every topology, at the index of its version. */
@@ -94,6 +97,22 @@ final class SimulatedController implements ControlledLog, SequencerClock {
                 nodes.values().stream().filter(node -> node.running).forEach(FakeNode::sendHeartbeat);
                 stepListener.run();
             }
+        }
+    }
+
+    void raiseVersion() {
+        state = state.apply(new ControlRecord.CatalogChanged(
+                state.catalog().withNextVersion().withClusterVersion(ClusterVersion.V0_6.getNumber())));
+    }
+
+    /** Ends the term every {@code termDuration}, as if the same replica won each election. */
+    void runWithElections(Duration duration, Duration termDuration) {
+        for (long count = duration.dividedBy(termDuration); count > 0; count--) {
+            leading = false;
+            runFor(Duration.ofMillis(ClusterController.TICK_MILLIS));
+            leading = true;
+            term++;
+            runFor(termDuration);
         }
     }
 
@@ -169,6 +188,26 @@ final class SimulatedController implements ControlledLog, SequencerClock {
     @Override
     public boolean isStoringEntries(NodeAddress address) {
         return isReplicating(address) && nodes.get(address.port()).storingEntries;
+    }
+
+    @Override
+    public void setLearners(List<NodeAddress> addresses) {
+        learners = addresses;
+    }
+
+    @Override
+    public boolean hasCopiedLog(NodeAddress address) {
+        return learners.contains(address) && isStoringEntries(address);
+    }
+
+    @Override
+    public @Nullable String findStallReason() {
+        return hasMajority ? null : "no majority";
+    }
+
+    @Override
+    public CompletableFuture<Boolean> probeRoute(NodeAddress address) {
+        return probePort(address);
     }
 
     @Override
@@ -306,8 +345,9 @@ final class SimulatedController implements ControlledLog, SequencerClock {
                     Math.min(state.lastTimestamp(), maxLogTimestamp),
                     disks));
             while (heartbeatsInFlight.size() > heartbeatDelaySteps) {
-                truncationTimestamp =
-                        controller.acceptHeartbeat(heartbeatsInFlight.remove()).truncationTimestamp();
+                lastResponse = controller.acceptHeartbeat(heartbeatsInFlight.remove());
+                controller.recordResponse(lastResponse);
+                truncationTimestamp = lastResponse.truncationTimestamp();
                 maxTruncationTimestamp = Math.max(maxTruncationTimestamp, truncationTimestamp);
             }
         }

@@ -40,6 +40,22 @@ class StalledWorkerTest {
         assertThat(cluster.listPartitionCounts()).isEqualTo(initialCounts);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesAWorkerThatHangsOrIsDownDuringFrequentElections(boolean isDown) {
+        SimulatedController cluster = startCluster(4);
+        cluster.raiseVersion();
+        FakeNode failed = cluster.nodes.get(4);
+        setDiskHung(failed, true);
+        failed.running = !isDown;
+
+        cluster.runWithElections(SimulatedController.DOWN_TIMEOUT.minusSeconds(5), ofSeconds(5));
+        assertThat(cluster.listPartitionCounts()).containsOnly(9);
+        cluster.runWithElections(STALL_TIMEOUT, ofSeconds(5));
+        assertThat(cluster.listPartitionCounts()).containsExactly(12, 12, 12, 0);
+        assertThat(cluster.truncationTimestamp).isGreaterThan(failed.durableTimestamp);
+    }
+
     @Test
     void givesUpANewWorkerWhoseDiskHangsBeforeItsFirstReplica() {
         SimulatedController cluster = startCluster(3);

@@ -1,12 +1,17 @@
 package dev.tidemark.log.raft;
 
+import dev.tidemark.core.Bytes;
 import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,9 +22,22 @@ final class LatencyProber {
     /** Also the round trip of a probe that fails. */
     static final long TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(RaftNodeOptions.ELECTION_TIMEOUT_MILLIS);
 
+    /** Returns its request. Only a leader sends entries, so the connections of a follower on this lane are otherwise idle. */
+    static final Endpoint<Bytes, Bytes> ECHO_ENDPOINT =
+            Endpoint.of("log.echoLargeProbe", Lane.REPLICATION, Bytes.class, Bytes.class);
+
+    /** Exceeds a jumbo frame. */
+    private static final Bytes LARGE_PROBE = Bytes.wrap(new byte[12_000]);
+
+    private static final long LARGE_PROBE_TIMEOUT_MILLIS = 1_000;
+
     private final Transport transport;
+    /** The peers whose last large probe has failed, as if large packets were dropped in either direction. */
+    private final Set<NodeAddress> lossyPeers = ConcurrentHashMap.newKeySet();
+
     private final Map<NodeAddress, LongSummaryStatistics> samplesByPeer = new HashMap<>();
     private final Map<NodeAddress, LatencyReport> reportsByPeer = new HashMap<>();
+    private final Map<NodeAddress, Long> lastIndexesByPeer = new ConcurrentHashMap<>();
     private volatile Map<NodeAddress, Long> roundTripMicrosByPeer = Map.of();
 
     LatencyProber(Transport transport) {
@@ -31,6 +49,10 @@ final class LatencyProber {
         return roundTripMicrosByPeer;
     }
 
+    long getLastIndex(NodeAddress peer) {
+        return lastIndexesByPeer.getOrDefault(peer, 0L);
+    }
+
     void sendProbes(List<NodeAddress> members) {
         for (NodeAddress peer : members) {
             if (!peer.equals(transport.getLocalAddress())) {
@@ -39,10 +61,27 @@ final class LatencyProber {
         }
     }
 
+    /** A peer counts as unreachable from the failure of this probe until the next one succeeds, or {@code peers} omits it. */
+    void sendLargeProbes(List<NodeAddress> peers) {
+        lossyPeers.retainAll(peers);
+        for (NodeAddress peer : peers) {
+            transport
+                    .call(peer, ECHO_ENDPOINT, LARGE_PROBE, LARGE_PROBE_TIMEOUT_MILLIS)
+                    .whenComplete((_, failure) -> {
+                        if (failure == null) {
+                            lossyPeers.remove(peer);
+                        } else {
+                            lossyPeers.add(peer);
+                        }
+                    });
+        }
+    }
+
     /** Returns the last report of each peer that has answered in the window. */
     synchronized Map<NodeAddress, LatencyReport> finishWindow() {
         Map<NodeAddress, Long> means = new HashMap<>();
         samplesByPeer.forEach((peer, samples) -> means.put(peer, Math.round(samples.getAverage())));
+        lossyPeers.forEach(peer -> means.put(peer, TIMEOUT_MICROS));
         roundTripMicrosByPeer = means;
         Map<NodeAddress, LatencyReport> reports = new HashMap<>(reportsByPeer);
         samplesByPeer.clear();
@@ -62,6 +101,7 @@ final class LatencyProber {
                                 .accept(failure == null ? Math.min(elapsedMicros, TIMEOUT_MICROS) : TIMEOUT_MICROS);
                         if (failure == null) {
                             reportsByPeer.put(peer, report);
+                            lastIndexesByPeer.put(peer, report.lastIndex());
                         }
                     }
                 });

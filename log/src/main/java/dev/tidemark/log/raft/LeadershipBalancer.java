@@ -52,7 +52,18 @@ final class LeadershipBalancer {
                 System.nanoTime() - transferNanos < COOL_DOWN_NANOS ? transferredTerm : 0);
     }
 
-    void runTick(@Nullable Leadership leadership) {
+    /** Returns the last entry that {@code member} has reported as synced, or 0. Any thread may call this. */
+    long getDurableIndex(NodeAddress member) {
+        return prober.getLastIndex(member);
+    }
+
+    /** Returns whether {@code member} has answered no probe of the last window. Any thread may call this. */
+    boolean isUnreachable(NodeAddress member) {
+        return prober.getRoundTrips().getOrDefault(member, 0L) >= LatencyProber.TIMEOUT_MICROS;
+    }
+
+    /** {@code supportsLargeProbes} is whether the cluster has the version that introduced them. */
+    void runTick(@Nullable Leadership leadership, boolean supportsLargeProbes) {
         long nowNanos = System.nanoTime();
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             windowStartNanos = nowNanos;
@@ -60,6 +71,7 @@ final class LeadershipBalancer {
                     .map(Membership::replicas)
                     .orElse(List.of());
             Map<NodeAddress, LatencyReport> reports = prober.finishWindow();
+            prober.sendLargeProbes(supportsLargeProbes && leadership == null ? members : List.of());
             if (leadership != null) {
                 reports.put(leadership.leader(), createReport());
                 detector.evaluateWindow(leadership, reports)

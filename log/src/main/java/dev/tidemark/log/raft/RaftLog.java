@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Comparators;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
@@ -69,6 +70,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private volatile @Nullable RaftReplica replica;
     private volatile boolean isServingPeers;
+    private volatile boolean hasReachedV06;
 
     /** What exists before the JRaft node does. */
     record Parts(
@@ -183,20 +185,46 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public CompletableFuture<Empty> changeReplicas(List<NodeAddress> replicas) {
-        return callReplica(current -> {
-            CompletableFuture<Empty> result = new CompletableFuture<>();
-            return current.confirmRemovals(replicas)
-                    .thenRunAsync(() -> current.changeReplicas(replicas, result), scheduler)
-                    .thenCompose(started -> result);
-        });
+        return callReplica(current -> current.changeReplicas(replicas, scheduler));
+    }
+
+    /** Makes this replica copy the log to exactly {@code learners} besides the members, whenever it leads. */
+    public void setLearners(List<NodeAddress> learners) {
+        if (replica instanceof RaftReplica current) {
+            current.getMembershipChanger().setLearners(learners);
+        }
+    }
+
+    /** On the leader, returns whether {@link #changeReplicas} can add {@code learner}. */
+    public boolean hasCopiedLog(NodeAddress learner) {
+        return replica instanceof RaftReplica current && current.hasCopiedLog(learner);
+    }
+
+    /** Permits the messages of {@code version}, which the cluster has reached. */
+    public void setClusterVersion(int version) {
+        hasReachedV06 = version >= ClusterVersion.V0_6.getNumber();
+    }
+
+    /** Returns why the log commits nothing, if this replica leads it or knows no leader, and otherwise null. */
+    public @Nullable String findStallReason() {
+        RaftReplica current = replica;
+        if (current == null || findLeader() != null) {
+            return current == null ? null : current.findStallReason();
+        }
+        List<NodeAddress> unreachable = getMembership().listMembers().stream()
+                .filter(current.getBalancer()::isUnreachable)
+                .toList();
+        return "the log has no leader"
+                + (unreachable.isEmpty() ? "" : ", and its members " + unreachable + " do not answer");
     }
 
     /**
-     * Lets a waiting replica rejoin with the replicas that it can reach. Entries that only the others hold are lost, even
+     * Lets a replica without a leader continue with the replicas that it can reach. Entries that only the others hold are lost, even
      * if they were acknowledged.
      */
     public void overrideRejoinGate() {
         parts.gate().overrideGate();
+        rejoinDriver.startRounds(parts.gate());
     }
 
     /** On the leader, returns whether the member at {@code member} has acknowledged a request within the election timeout. */
@@ -291,13 +319,14 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 LatencyReport.ENDPOINT,
                 request -> servePeer(current ->
                         CompletableFuture.completedFuture(current.getBalancer().createReport())));
+        transport.register(LatencyProber.ECHO_ENDPOINT, CompletableFuture::completedFuture);
         transport.register(VoteRestriction.COMMIT_BARRIER, request -> callReplica(RaftReplica::commitBarrier));
         parts.gate().registerEndpoints();
         transport.register(
                 Reinstatement.ENDPOINT,
-                request -> servePeer(
-                        current -> CompletableFuture.runAsync(() -> current.reinstateReplica(request), scheduler)
-                                .thenApply(_ -> Empty.INSTANCE)));
+                request -> servePeer(current -> CompletableFuture.runAsync(
+                                () -> current.getMembershipChanger().reinstateReplica(request), scheduler)
+                        .thenApply(_ -> Empty.INSTANCE)));
         transport.register(LogStatus.ENDPOINT, request -> CompletableFuture.completedFuture(getStatus()));
         transport.register(LeaderClaim.ENDPOINT, request -> {
             Leadership leadership = findLeadership();
@@ -334,7 +363,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         parts.leaderMonitor().checkLeader();
         RaftReplica current = replica;
         if (current != null && isServingPeers) {
-            current.runTick();
+            current.runTick(hasReachedV06);
         }
     }
 
@@ -394,7 +423,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                     getMembership(),
                     parts.store().getMembershipEntry(),
                     findLeadership() != null,
-                    hasCaughtUp);
+                    hasCaughtUp,
+                    hasReachedV06);
         }
 
         @Override

@@ -65,6 +65,8 @@ final class RaftNodeOptions extends NodeOptions {
         setSnapshotUri(STORAGE_URI);
         setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
 
+        // JRaft's margin counts entries of any size. FollowerProgress decides instead whether a new member has the log.
+        setCatchupMargin(Integer.MAX_VALUE);
         setRpcDefaultTimeout(APPEND_TIMEOUT_MILLIS);
         setRpcInstallSnapshotTimeout(INSTALL_SNAPSHOT_TIMEOUT_MILLIS);
         setRpcProcessorThreadPoolSize(THREAD_POOL_SIZE);

@@ -3,24 +3,19 @@ package dev.tidemark.log.raft;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.google.common.base.Preconditions;
 import com.google.common.base.Verify;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tidemark.core.Bytes;
-import dev.tidemark.core.SqlException;
-import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
 import dev.tidemark.log.Leadership;
 import dev.tidemark.log.LogEntry;
 import dev.tidemark.log.TermReport;
 import dev.tidemark.log.feed.EntryFormat;
-import dev.tidemark.log.rejoin.Reinstatement;
 import dev.tidemark.log.rejoin.VoteRestriction;
 import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.Membership;
@@ -33,7 +28,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +52,7 @@ final class RaftReplica implements AutoCloseable {
     private final RaftLog.Parts parts;
     private final VoteRestriction restriction;
     private final NodeAddress address;
-    private final NodeImpl node;
+    private final RaftNode node;
     private final RaftStateMachine stateMachine;
     private final RaftRpcClient rpcClient;
     private final RaftRpcServer rpcServer;
@@ -64,14 +61,17 @@ final class RaftReplica implements AutoCloseable {
     private final DiskLagDetector diskLagDetector = new DiskLagDetector();
     private final PauseDetector pauseDetector = new PauseDetector();
     private final LeadershipBalancer balancer;
+    private final MembershipChanger membershipChanger;
+    private final CommitStallDetector stallDetector = new CommitStallDetector();
     private final Timer commitTimer;
+    private volatile long resignationEndNanos = System.nanoTime();
 
     RaftReplica(RaftLog.Parts parts, VoteRestriction restriction) {
         this.parts = parts;
         this.restriction = restriction;
         Transport transport = parts.transport();
         address = transport.getLocalAddress();
-        node = new NodeImpl("tidemark-" + restriction.clusterId(), RaftConversions.toPeer(address));
+        node = new RaftNode("tidemark-" + restriction.clusterId(), RaftConversions.toPeer(address));
         stateMachine = new RaftStateMachine(
                 node,
                 parts.stateMachine(),
@@ -84,6 +84,7 @@ final class RaftReplica implements AutoCloseable {
         rpcServer = new RaftRpcServer(node, parts.gate(), parts.leaderMonitor(), tieBreaker, parts.truncationLimit());
         confirmer = new LeadershipConfirmer(transport, stateMachine::findLeadership, this::reportTerm);
         balancer = new LeadershipBalancer(node, transport, parts.store(), parts.meters());
+        membershipChanger = new MembershipChanger(node, address, rpcClient, parts.store(), this::commitBarrier);
         commitTimer = createTimer("tidemark.log.commit", "Time from a proposal to its application on the leader");
     }
 
@@ -113,8 +114,9 @@ final class RaftReplica implements AutoCloseable {
         // A replica whose old log names no other member passes every pre-vote, and its rising term aborts the others'
         // elections.
         // A known leader must still time out, or this replica would refuse their pre-votes.
-        options.suspendElectionsWhile(
-                () -> !parts.gate().permitsVoteFor(store.getLastEntry()) && node.getLeaderId() == null);
+        options.suspendElectionsWhile(() ->
+                (!parts.gate().permitsVoteFor(store.getLastEntry()) || System.nanoTime() - resignationEndNanos < 0)
+                        && node.getLeaderId() == null);
     }
 
     RaftStateMachine getStateMachine() {
@@ -123,6 +125,10 @@ final class RaftReplica implements AutoCloseable {
 
     LeadershipBalancer getBalancer() {
         return balancer;
+    }
+
+    MembershipChanger getMembershipChanger() {
+        return membershipChanger;
     }
 
     RaftRpcServer getRpcServer() {
@@ -200,84 +206,81 @@ final class RaftReplica implements AutoCloseable {
                 node.getGroupId(), parts.store().getStateFile().getState().term());
     }
 
-    /**
-     * Completes once the log has committed without the silent members that {@code replicas} omits. Otherwise their removal could not
-     * commit either, and would keep the log stopped after they return.
-     */
-    CompletableFuture<?> confirmRemovals(List<NodeAddress> replicas) {
+    /** {@code executor} is the thread of {@link #runTick}. */
+    CompletableFuture<Empty> changeReplicas(List<NodeAddress> replicas, Executor executor) {
         Leadership leadership = stateMachine.findLeadership();
-        List<NodeAddress> followers = leadership == null ? List.of() : leadership.listFollowers();
-        List<NodeAddress> silent = followers.stream()
-                .filter(member -> !replicas.contains(member) && !isReplicating(member))
-                .toList();
-        return silent.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : commitBarrier().thenRun(() -> {
-                    if (silent.stream().anyMatch(this::isReplicating)) {
-                        throw new SqlException(
-                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "one of " + silent + " replicates again");
-                    }
-                });
-    }
-
-    /** Takes JRaft's lock, so it may block. A leader does not remove itself; see {@link #acceptsProposals}. */
-    void changeReplicas(List<NodeAddress> replicas, CompletableFuture<Empty> result) {
-        requireLeader(stateMachine.findLeadership() != null);
-        List<NodeAddress> current =
-                RaftConversions.toAddresses(node.getCurrentConf().getPeers());
-        // The rejoin rule relies on one group of a joint membership containing the other.
-        Preconditions.checkArgument(
-                replicas.containsAll(current) || current.containsAll(replicas),
-                "replicas %s both add to and remove from %s",
-                replicas,
-                current);
-        if (!replicas.contains(address)) {
-            Status status = node.transferLeadershipTo(PeerId.ANY_PEER);
-            throw new SqlException(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    "only another leader can remove " + address + "; "
-                            + (status.isOk() ? "it transfers the leadership" : status.getErrorMsg()));
-        }
-        node.changePeers(new Configuration(RaftConversions.toPeers(replicas)), status -> {
-            if (status.isOk()) {
-                result.complete(Empty.INSTANCE);
-            } else if (status.getRaftError() == RaftError.EPERM) {
-                result.completeExceptionally(Leadership.createNotLeaderError(address));
-            } else {
-                result.completeExceptionally(new SqlException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "cannot change the log replicas to " + replicas + ": " + status.getErrorMsg()));
-            }
-        });
-    }
-
-    /** Bypasses the log, so only an operator's override may cause it. The next leader stores the membership. */
-    void reinstateReplica(Reinstatement request) {
-        List<PeerId> members = RaftConversions.toPeers(request.membership().replicas());
-        if (node.getLeaderId() == null && new Configuration(members).equals(node.getCurrentConf())) {
-            LOGGER.warn("an operator's override adds {} to the log replicas {}", request.replica(), members);
-            node.resetPeers(new Configuration(
-                    RaftConversions.toPeers(request.getNextMembership().replicas())));
-        }
+        return membershipChanger
+                .confirmRemovals(leadership == null ? List.of() : leadership.listFollowers(), replicas)
+                .thenComposeAsync(
+                        _ -> {
+                            requireLeader(stateMachine.findLeadership() != null);
+                            return membershipChanger.changeReplicas(replicas);
+                        },
+                        executor);
     }
 
     boolean isReplicating(NodeAddress member) {
-        return rpcClient.hasRecentAcknowledgment(member);
+        return rpcClient.getProgress().isResponding(member, System.nanoTime());
     }
 
     boolean isStoringEntries(NodeAddress member) {
-        return rpcClient.isStoringEntries(member);
+        return rpcClient
+                .getProgress()
+                .isStoringEntries(member, rpcClient.getLastSentEntry().index(), System.nanoTime());
     }
 
-    /** One thread calls this periodically after {@link #start}. A leader that is slow, or whose disk cannot keep up, hands over. */
-    void runTick() {
+    boolean hasCopiedLog(NodeAddress learner) {
+        return rpcClient.getProgress().hasCopiedLog(learner, System.nanoTime());
+    }
+
+    /** Returns why this replica leads without committing its proposals, or null. */
+    @Nullable
+    String findStallReason() {
+        Leadership leadership = stateMachine.findLeadership();
+        if (leadership == null || !stallDetector.isStalled()) {
+            return null;
+        }
+        long commitIndex = Math.max(applyWaiters.getAppliedIndex(), rpcClient.getAnnouncedCommitIndex());
+        List<NodeAddress> stalled = leadership.replicas().stream()
+                .filter(member -> member.equals(address)
+                        ? parts.store().getLastEntry().index() <= commitIndex
+                        : !isStoringEntries(member))
+                .toList();
+        return "the log commits nothing"
+                + (stalled.isEmpty()
+                        ? ", because its leader " + address + " is overloaded"
+                        : ", because its members " + stalled + " store no entries; check their disks and network");
+    }
+
+    /** One thread calls this periodically after {@link #start}. A leader that is slow, or whose disk or links fail, hands over. */
+    void runTick(boolean hasReachedV06) {
         pauseDetector.recordTick(System.nanoTime());
-        balancer.runTick(stateMachine.findLeadership());
+        balancer.runTick(stateMachine.findLeadership(), hasReachedV06);
         long durableIndex = parts.store().getLastEntry().index();
         if (diskLagDetector.detectLag(System.nanoTime(), applyWaiters.getAppliedIndex(), durableIndex)
                 && stateMachine.findLeadership() != null) {
             LOGGER.warn("{} transfers the log's leadership, because its disk lags at index {}", address, durableIndex);
             node.transferLeadershipTo(PeerId.ANY_PEER);
+        }
+        stallDetector.recordSample(
+                System.nanoTime(), applyWaiters.getAppliedIndex(), applyWaiters.getInFlightCount() > 0);
+        membershipChanger.runTick();
+        resignIfReplicationFails(durableIndex);
+    }
+
+    /** Also covers a leader that cannot commit its first entry, and so has no {@link Leadership}. */
+    private void resignIfReplicationFails(long durableIndex) {
+        long term = reportTerm().term();
+        if (node.isLeader(false)
+                && term != rpcClient.getResignedTerm()
+                && parts.store().findMembership() instanceof Membership membership
+                && rpcClient
+                        .getProgress()
+                        .detectReplicationFailure(
+                                address, membership, durableIndex, balancer::getDurableIndex, System.nanoTime())) {
+            LOGGER.warn("{} resigns the log's leadership, because its entries do not reach a majority", address);
+            resignationEndNanos = System.nanoTime() + FollowerProgress.RESIGNATION_PERIOD.toNanos();
+            rpcClient.resignTerm(term);
         }
     }
 

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,9 +39,6 @@ final class RaftRpcClient implements RpcClient {
     /** Outlasts the longest candidacy, which {@link RaftTimers} ends. */
     private static final long VOTE_TIMEOUT_MILLIS = 5000;
 
-    /** Outlasts an {@code fsync} on a busy disk. */
-    private static final long STORAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     private final Transport transport;
     private final RejoinGate gate;
     private final LeaderMonitor leaderMonitor;
@@ -51,12 +47,9 @@ final class RaftRpcClient implements RpcClient {
     private final AtomicReference<EntryId> lastSentEntry = new AtomicReference<>(EntryId.ORIGIN);
     private final AtomicLong announcedCommitIndex = new AtomicLong();
 
-    private final Map<NodeAddress, Long> acknowledgmentNanosByPeer = new ConcurrentHashMap<>();
-
-    private final Map<NodeAddress, StoredEntry> storedEntriesByPeer = new ConcurrentHashMap<>();
-
-    /** The last entry that a follower has acknowledged, and when. */
-    private record StoredEntry(long index, long nanos) {}
+    private final FollowerProgress progress = new FollowerProgress();
+    private volatile @Nullable ReplicatorGroup replicators;
+    private volatile long resignedTerm;
 
     private record Peer(NodeAddress address, AtomicLong inFlightBytes) {}
 
@@ -77,16 +70,25 @@ final class RaftRpcClient implements RpcClient {
         return announcedCommitIndex.get();
     }
 
-    boolean hasRecentAcknowledgment(NodeAddress peer) {
-        Long nanos = acknowledgmentNanosByPeer.get(peer);
-        return nanos != null
-                && System.nanoTime() - nanos < TimeUnit.MILLISECONDS.toNanos(RaftNodeOptions.ELECTION_TIMEOUT_MILLIS);
+    FollowerProgress getProgress() {
+        return progress;
     }
 
-    boolean isStoringEntries(NodeAddress peer) {
-        return storedEntriesByPeer.get(peer) instanceof StoredEntry stored
-                && (stored.index() >= getLastSentEntry().index()
-                        || System.nanoTime() - stored.nanos() < STORAGE_TIMEOUT_NANOS);
+    /** Call this after JRaft has started. */
+    ReplicatorGroup getReplicators() {
+        return Objects.requireNonNull(replicators);
+    }
+
+    /**
+     * Stops the heartbeats and entries of {@code term}, so that its leader steps down and the followers elect another. Unlike JRaft's
+     * ways to end a term, this needs neither a follower that has all entries nor the disk, and works during a change of members.
+     */
+    void resignTerm(long term) {
+        resignedTerm = term;
+    }
+
+    long getResignedTerm() {
+        return resignedTerm;
     }
 
     @Override
@@ -97,6 +99,8 @@ final class RaftRpcClient implements RpcClient {
             case AppendEntriesRequest append
             when RaftLogStorage.containsPlaceholder(append) ->
                 throw new RemotingException("the entries after index " + append.getPrevLogIndex() + " were truncated");
+            case AppendEntriesRequest append
+            when append.getTerm() == resignedTerm -> throw new RemotingException("this leader has resigned");
             case AppendEntriesRequest append -> recordAppend(append);
             case RequestVoteRequest vote
             when !gate.permitsVoteFor(RaftConversions.getLastEntry(vote)) ->
@@ -120,6 +124,7 @@ final class RaftRpcClient implements RpcClient {
         long effectiveTimeoutMillis = isReplication
                 ? timeoutMillis + transferMillis
                 : request instanceof RequestVoteRequest ? VOTE_TIMEOUT_MILLIS : RaftNodeOptions.ELECTION_TIMEOUT_MILLIS;
+        long sendNanos = System.nanoTime();
         AtomicBoolean isRegistered = new AtomicBoolean();
         Supplier<CompletableFuture<RaftMessage>> sender = () -> transport.call(
                 peer.address(),
@@ -136,10 +141,9 @@ final class RaftRpcClient implements RpcClient {
         call.whenComplete((response, failure) -> {
             peer.inFlightBytes().addAndGet(-sizeBytes);
             Message result = failure == null ? response.decodeMessage() : null;
-            if (result instanceof AppendEntriesResponse append && append.getSuccess()) {
-                acknowledgmentNanosByPeer.put(peer.address(), System.nanoTime());
+            if (request instanceof AppendEntriesRequest append) {
+                recordOutcome(peer.address(), append, sendNanos, result);
             }
-            recordStoredEntries(peer.address(), request, result);
             // JRaft's callback is not reentrant, so it must not run within this method.
             if (isAtTail
                     && isRegistered.get()
@@ -172,7 +176,9 @@ final class RaftRpcClient implements RpcClient {
     public void closeConnection(Endpoint endpoint) {}
 
     @Override
-    public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
+    public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {
+        replicators = replicatorGroup;
+    }
 
     @Override
     public boolean init(RpcOptions options) {
@@ -182,14 +188,21 @@ final class RaftRpcClient implements RpcClient {
     @Override
     public void shutdown() {}
 
-    /** A follower answers a request without entries from memory, also while its disk hangs. */
-    private void recordStoredEntries(NodeAddress peer, Object request, @Nullable Message response) {
-        if (request instanceof AppendEntriesRequest append
-                && append.getEntriesCount() > 0
-                && response instanceof AppendEntriesResponse acknowledgment
-                && acknowledgment.getSuccess()) {
-            storedEntriesByPeer.put(
-                    peer, new StoredEntry(append.getPrevLogIndex() + append.getEntriesCount(), System.nanoTime()));
+    private void recordOutcome(
+            NodeAddress peer, AppendEntriesRequest request, long sendNanos, @Nullable Message response) {
+        if (response instanceof AppendEntriesResponse acknowledgment && acknowledgment.getSuccess()) {
+            progress.recordAcknowledgment(
+                    peer,
+                    new FollowerProgress.Request(
+                            request.getTerm(),
+                            request.getPrevLogIndex() + request.getEntriesCount(),
+                            request.getEntriesCount() > 0,
+                            request.getCommittedIndex(),
+                            sendNanos),
+                    acknowledgment.getLastLogIndex(),
+                    System.nanoTime());
+        } else if (response == null && !RaftConversions.isHeartbeat(request)) {
+            progress.recordFailure(peer);
         }
     }
 

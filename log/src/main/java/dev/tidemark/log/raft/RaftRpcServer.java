@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -63,7 +64,7 @@ final class RaftRpcServer implements AutoCloseable {
         RpcRequestClosure responder = new RpcRequestClosure(null) {
             @Override
             public void sendResponse(Message result) {
-                response.complete(RaftMessage.encodeMessage(result));
+                response.complete(RaftMessage.encodeMessage(applyFence(result)));
             }
         };
         Runnable task = () -> {
@@ -188,6 +189,15 @@ final class RaftRpcServer implements AutoCloseable {
     private Message castVote(RequestVoteRequest request) {
         leaderMonitor.recordElection();
         return node.handleRequestVoteRequest(request);
+    }
+
+    /** JRaft refuses an earlier leader only once it has stored the term of a fence. */
+    private Message applyFence(Message response) {
+        return response instanceof AppendEntriesResponse append
+                        && append.getSuccess()
+                        && !gate.permitsAcknowledgment(append.getTerm())
+                ? createError("a restarted replica has fenced term " + append.getTerm())
+                : response;
     }
 
     private boolean isLocalGroup(String groupId) {

@@ -33,6 +33,13 @@ final class SlowLeaderDetector {
     private static final long LASTING_MIN_EXCESS_MICROS = 3_000;
     private static final int LASTING_WINDOW_FACTOR = 2;
 
+    /**
+     * A host that is starved of CPU time is much slower in some windows and fast in others, so it meets neither count for long. It
+     * needs this many slow windows among the last eight, which is more than two pauses cause, and a recent one that is much slower.
+     */
+    private static final int STARVED_WINDOW_COUNT = 5;
+
+    private final Queue<Boolean> starvationVerdicts = EvictingQueue.create(2 * SLOW_WINDOW_COUNT);
     private final Queue<Boolean> recentVerdicts = EvictingQueue.create(RECENT_WINDOW_COUNT);
     private final Queue<Boolean> lastingVerdicts = EvictingQueue.create(LASTING_WINDOW_FACTOR * RECENT_WINDOW_COUNT);
     private long term;
@@ -48,6 +55,7 @@ final class SlowLeaderDetector {
             term = leadership.term();
             recentVerdicts.clear();
             lastingVerdicts.clear();
+            starvationVerdicts.clear();
             hasLedAtFullSpeed = false;
         }
         long leaderMicros = computeQuorumMicros(leadership.leader(), leadership.replicas(), reports);
@@ -65,6 +73,8 @@ final class SlowLeaderDetector {
         previousLastIndex = getLastIndex(reports, leadership.leader());
         recentVerdicts.add(transfer.filter(SlowLeaderDetector::isMuchFaster).isPresent());
         lastingVerdicts.add(transfer.isPresent());
+        starvationVerdicts.add(transfer.filter(best -> !best.successor().sharesHost(leadership.leader()))
+                .isPresent());
         hasLedAtFullSpeed |=
                 Collections.indexOfSubList(List.copyOf(lastingVerdicts), Collections.nCopies(SLOW_WINDOW_COUNT, false))
                         >= 0;
@@ -74,7 +84,9 @@ final class SlowLeaderDetector {
                         .map(LatencyReport::transferredTerm)
                         .noneMatch(ended -> ended > 0 && ended == term - 1);
         boolean isSlow = Collections.frequency(recentVerdicts, true) >= SLOW_WINDOW_COUNT
-                || Collections.frequency(lastingVerdicts, true) >= LASTING_WINDOW_FACTOR * SLOW_WINDOW_COUNT;
+                || Collections.frequency(lastingVerdicts, true) >= LASTING_WINDOW_FACTOR * SLOW_WINDOW_COUNT
+                || (Collections.frequency(starvationVerdicts, true) >= STARVED_WINDOW_COUNT
+                        && recentVerdicts.contains(true));
         return transfer.filter(_ -> mayTransfer && isSlow);
     }
 

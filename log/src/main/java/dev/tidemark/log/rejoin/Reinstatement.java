@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * After an operator's override, asks a replica without a leader to count {@code replica} as a member.
+ * After an operator's override, asks a replica without a leader to count {@code replica}, and both groups of a joint membership, as members.
  *
  * @param membership the request has no effect on a replica that has another one
  */
@@ -19,8 +19,14 @@ public record Reinstatement(NodeAddress replica, Membership membership) {
 
     public Membership getNextMembership() {
         return new Membership(
-                Stream.concat(membership.replicas().stream(), Stream.of(replica))
+                Stream.concat(membership.listMembers().stream(), Stream.of(replica))
+                        .distinct()
                         .toList(),
                 List.of());
+    }
+
+    /** Release 0.5.0 misreads a joint membership, so each overridden replica replaces only its own. */
+    List<NodeAddress> listRecipients() {
+        return membership.oldReplicas().isEmpty() ? getNextMembership().replicas() : List.of(replica);
     }
 }

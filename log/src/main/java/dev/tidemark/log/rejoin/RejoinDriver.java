@@ -12,13 +12,21 @@ public final class RejoinDriver implements AutoCloseable {
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("log-rejoin").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
 
+    /** Only the executor uses this. */
+    private boolean isRunningRounds;
+
     public Executor getExecutor() {
         return executor;
     }
 
-    /** Runs the rounds of {@code gate} until its replica has caught up or is refused. */
+    /** Runs the rounds of {@code gate} until it needs no more, unless they are running. */
     public void startRounds(RejoinGate gate) {
-        executor.execute(() -> runRound(gate));
+        executor.execute(() -> {
+            if (!isRunningRounds) {
+                isRunningRounds = true;
+                runRound(gate);
+            }
+        });
     }
 
     /** Waits for the running task, which may be starting Raft. */
@@ -36,6 +44,8 @@ public final class RejoinDriver implements AutoCloseable {
                     } else if (needsRound) {
                         executor.schedule(
                                 () -> runRound(gate), RejoinGate.ROUND_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                    } else {
+                        isRunningRounds = false;
                     }
                 });
     }

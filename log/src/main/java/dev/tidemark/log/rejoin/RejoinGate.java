@@ -3,11 +3,12 @@ package dev.tidemark.log.rejoin;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import dev.tidemark.log.OverrideTerms;
+import dev.tidemark.log.rejoin.PeerCalls.LeaderRoute;
 import dev.tidemark.log.rejoin.RejoinRule.Evidence;
 import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.ReplicaState;
 import dev.tidemark.transport.Empty;
-import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.time.Duration;
@@ -35,15 +36,7 @@ public final class RejoinGate {
     /** How long the gate waits for all members before it fences the absent ones, which ends the term. Safety does not depend on it. */
     public static final Duration FENCE_DELAY = Duration.ofSeconds(10);
 
-    /** Fences the target at the given term, and returns its report. */
-    private static final Endpoint<Long, ReplicaReport> FENCE =
-            Endpoint.of("log.fenceReplica", ReplicaReport.ENDPOINT.lane(), Long.class, ReplicaReport.class);
-
     private static final Logger LOGGER = LoggerFactory.getLogger(RejoinGate.class);
-    private static final long REPORT_TIMEOUT_MILLIS = 500;
-    /** For the calls that wait for a disk. */
-    private static final long WRITE_TIMEOUT_MILLIS = 2000;
-
     private static final int ROUNDS_BEFORE_WARNING = 20;
 
     private final Transport transport;
@@ -55,10 +48,9 @@ public final class RejoinGate {
     private final CompletableFuture<VoteRestriction> admission = new CompletableFuture<>();
     private final AtomicBoolean hasNewOverride = new AtomicBoolean();
     private final OverrideScope overrideScope = new OverrideScope();
-    /** Guards {@link #fence}, and is held during a vote, so that a report after a fence includes every earlier vote. */
-    private final Object voteLock = new Object();
+    private final PeerCalls peers;
+    private final ReplicaFence fence;
 
-    private CandidacyFence fence = new CandidacyFence(0, this::requestTerm);
     private volatile @Nullable EntryId floorEntry;
     private volatile List<NodeAddress> reportedMembers = List.of();
     private volatile RejoinDecision.@Nullable Wait waitDecision =
@@ -66,6 +58,10 @@ public final class RejoinGate {
     private volatile boolean hasCaughtUp;
     private int unchangedRoundCount;
     private long waitStartNanos;
+    /** Whether no leader has answered since the last override. The rounds then continue although the replica has caught up. */
+    private boolean isOverridePending;
+
+    private long termBeforeOverride;
 
     /** {@code executor} has one thread, which may block on the disk. */
     public RejoinGate(
@@ -81,11 +77,14 @@ public final class RejoinGate {
         this.executor = executor;
         this.nanoClock = nanoClock;
         knownNodes = Sets.newLinkedHashSet(Iterables.concat(initialReplicas, seeds));
+        peers = new PeerCalls(transport);
+        fence = new ReplicaFence(transport, replica, executor);
+        overrideScope.startObservation(nanoClock.getAsLong());
     }
 
     public void registerEndpoints() {
         transport.register(ReplicaReport.ENDPOINT, _ -> CompletableFuture.completedFuture(replica.createReport()));
-        transport.register(FENCE, term -> CompletableFuture.supplyAsync(() -> fenceReplica(term), executor));
+        fence.registerEndpoints();
     }
 
     /** Completes on the executor once the restriction's term is durable, or fails if the replica is refused. */
@@ -101,11 +100,12 @@ public final class RejoinGate {
 
     /** Answers a peer's request for a vote or pre-vote in {@code term} with {@code voter}, unless the gate forbids it. */
     public <R> Optional<R> answerCandidate(NodeAddress candidate, long term, EntryId lastEntry, Supplier<R> voter) {
-        synchronized (voteLock) {
-            return permitsVoteFor(lastEntry) && fence.permitsCandidacy(candidate, term, lastEntry)
-                    ? Optional.of(voter.get())
-                    : Optional.empty();
-        }
+        return permitsVoteFor(lastEntry) ? fence.answerCandidate(candidate, term, lastEntry, voter) : Optional.empty();
+    }
+
+    /** Returns whether this replica may acknowledge what it has stored for the leader of {@code leaderTerm}. Ask after storing it. */
+    public boolean permitsAcknowledgment(long leaderTerm) {
+        return fence.permitsAcknowledgment(leaderTerm);
     }
 
     /**
@@ -125,24 +125,34 @@ public final class RejoinGate {
         return waitDecision;
     }
 
-    /** Accepts the loss of whatever only the absent or lost disks hold. It has no effect on a replica that has caught up. */
+    /**
+     * Accepts the loss of whatever only the absent or lost disks hold. A replica that has caught up keeps its restriction, but may have
+     * to change its members, so the caller must resume the rounds if they have ended.
+     */
     public void overrideGate() {
-        if (!hasCaughtUp) {
-            LOGGER.warn("an operator overrides the rejoin gate of {}", transport.getLocalAddress());
-            hasNewOverride.set(true);
-        }
+        LOGGER.warn("an operator overrides the rejoin gate of {}", transport.getLocalAddress());
+        hasNewOverride.set(true);
     }
 
     /** Polls the peers once. Completes on the executor with whether another round must follow. */
     public CompletableFuture<Boolean> runRound() {
-        if (hasNewOverride.getAndSet(false)) {
-            overrideScope.recordOverride();
-        }
         ReplicaReport local = replica.createReport();
+        if (hasNewOverride.getAndSet(false)) {
+            if (hasCaughtUp && !isOverridePending) {
+                overrideScope.startObservation(nanoClock.getAsLong());
+            }
+            overrideScope.recordOverride();
+            termBeforeOverride =
+                    isOverridePending ? termBeforeOverride : local.state().term();
+            isOverridePending = true;
+        }
         knownNodes.addAll(local.membership().listMembers());
-        return collectReports(ReplicaReport.ENDPOINT, Empty.INSTANCE, REPORT_TIMEOUT_MILLIS)
+        return collectReports()
                 .thenComposeAsync(reports -> evaluateReports(local, reports), executor)
-                .thenApplyAsync(_ -> !finishIfCaughtUp() && !admission.isCompletedExceptionally(), executor);
+                .thenApplyAsync(
+                        _ -> (!finishIfCaughtUp() || isOverridePending || hasNewOverride.get())
+                                && !admission.isCompletedExceptionally(),
+                        executor);
     }
 
     private CompletableFuture<Void> evaluateReports(ReplicaReport local, List<ReplicaReport> reports) {
@@ -150,15 +160,37 @@ public final class RejoinGate {
         overrideScope.recordReports(reports, nanoClock.getAsLong());
         boolean isOverridden = overrideScope.coversAbsentPeers(local, reports, nanoClock.getAsLong());
         RejoinRule rule = new RejoinRule(local, reports, seeds);
+        return findLeader(rule)
+                .thenComposeAsync(
+                        route -> {
+                            if (route.isPresent() && admission.isDone()) {
+                                waitDecision = null;
+                                isOverridePending = false;
+                                return CompletableFuture.completedFuture(null);
+                            }
+                            return advanceAdmission(route, rule, isOverridden);
+                        },
+                        executor);
+    }
+
+    /** A leader that only the other members reach is not absent, and a fence would depose it. */
+    private CompletableFuture<Optional<LeaderRoute>> findLeader(RejoinRule rule) {
         NodeAddress leader = rule.findLeader();
-        if (leader != null && admission.isDone()) {
-            waitDecision = null;
+        return leader == null && rule.mayHaveAbsentLeader()
+                ? peers.findRelayedLeader(rule.listReporters())
+                : CompletableFuture.completedFuture(
+                        Optional.ofNullable(leader).map(address -> new LeaderRoute(address, null)));
+    }
+
+    private CompletableFuture<Void> advanceAdmission(
+            Optional<LeaderRoute> route, RejoinRule rule, boolean isOverridden) {
+        if (hasCaughtUp) {
+            reinstateReplica(rule, isOverridden);
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Optional<VoteRestriction>> barrier = leader == null
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : callPeer(leader, VoteRestriction.COMMIT_BARRIER, Empty.INSTANCE, WRITE_TIMEOUT_MILLIS);
-        return barrier.thenComposeAsync(
+        return route.map(peers::commitBarrier)
+                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
+                .thenComposeAsync(
                         restriction -> restriction.isPresent()
                                 ? CompletableFuture.completedFuture(new RejoinDecision.Admit(restriction.get()))
                                 : decideWithoutLeader(rule, isOverridden),
@@ -166,16 +198,23 @@ public final class RejoinGate {
                 .thenAcceptAsync(
                         decision -> {
                             applyDecision(decision);
-                            if (isOverridden
-                                    && admission.isDone()
-                                    && rule.findReinstatement() instanceof Reinstatement request) {
-                                request.getNextMembership()
-                                        .replicas()
-                                        .forEach(member -> callPeer(
-                                                member, Reinstatement.ENDPOINT, request, WRITE_TIMEOUT_MILLIS));
-                            }
+                            reinstateReplica(rule, isOverridden && route.isEmpty());
                         },
                         executor);
+    }
+
+    private void reinstateReplica(RejoinRule rule, boolean isOverridden) {
+        if (!isOverridden || floorEntry == null || !(rule.findReinstatement() instanceof Reinstatement request)) {
+            return;
+        }
+        // The absent members may have used the next terms under the membership that ends here.
+        if (!OverrideTerms.spansOverride(
+                termBeforeOverride, replica.createReport().state().term())) {
+            replica.raiseTerm(rule.getHighestTerm() + OverrideTerms.GAP);
+        }
+        request.listRecipients()
+                .forEach(member ->
+                        peers.callPeer(member, Reinstatement.ENDPOINT, request, PeerCalls.WRITE_TIMEOUT_MILLIS));
     }
 
     private CompletableFuture<RejoinDecision> decideWithoutLeader(RejoinRule rule, boolean isOverridden) {
@@ -186,7 +225,7 @@ public final class RejoinGate {
                 && !permitsVoteFor(first.entry())) {
             return decision instanceof RejoinDecision.Admit && rule.hasCommittedMembership()
                     ? decideAfterSecondReports(first)
-                    : decideAfterFence(first.term() + 1);
+                    : decideAfterFence(first.term() + 1, rule);
         }
         return CompletableFuture.completedFuture(decision);
     }
@@ -202,27 +241,25 @@ public final class RejoinGate {
     /** A leader may have committed after a follower's first report, and have stopped leading before its own. */
     private CompletableFuture<RejoinDecision> decideAfterSecondReports(VoteRestriction first) {
         ReplicaReport local = replica.createReport();
-        return collectReports(ReplicaReport.ENDPOINT, Empty.INSTANCE, REPORT_TIMEOUT_MILLIS)
+        return collectReports()
                 .thenApply(reports -> new RejoinRule(local, reports, seeds).evaluateReports(Evidence.ALL_MEMBERS))
                 .thenApply(decision -> decision instanceof RejoinDecision.Admit(var second)
                         ? new RejoinDecision.Admit(second.combineWith(first))
                         : decision);
     }
 
-    private CompletableFuture<RejoinDecision> decideAfterFence(long fenceTerm) {
+    private CompletableFuture<RejoinDecision> decideAfterFence(long fenceTerm, RejoinRule firstRule) {
         LOGGER.warn("{} fences the log replicas at term {}", transport.getLocalAddress(), fenceTerm);
-        ReplicaReport local = fenceReplica(fenceTerm);
-        return collectReports(FENCE, fenceTerm, WRITE_TIMEOUT_MILLIS)
-                .thenApplyAsync(reports -> evaluateAsFenced(new RejoinRule(local, reports, seeds)), executor);
-    }
-
-    /** Afterwards this replica helps no leader or candidacy that existed at the caller's restart, except as its report shows. */
-    private ReplicaReport fenceReplica(long fenceTerm) {
-        synchronized (voteLock) {
-            fence = new CandidacyFence(Math.max(fenceTerm, fence.getFenceTerm()), this::requestTerm);
-        }
-        replica.raiseTerm(fenceTerm);
-        return replica.createReport();
+        ReplicaReport local = fence.fenceDurably(fenceTerm);
+        return peers.collectReports(
+                        knownNodes, ReplicaFence.DURABLE_ENDPOINT, fenceTerm, PeerCalls.WRITE_TIMEOUT_MILLIS)
+                .thenCompose(durable -> peers.collectReports(
+                                firstRule.listMemoryFenceTargets(new RejoinRule(local, durable, seeds)),
+                                ReplicaFence.MEMORY_ENDPOINT,
+                                fenceTerm,
+                                PeerCalls.REPORT_TIMEOUT_MILLIS)
+                        .thenApply(others -> new RejoinRule(local, durable, seeds).addMemoryFencedReports(others)))
+                .thenApplyAsync(this::evaluateAsFenced, executor);
     }
 
     private void applyDecision(RejoinDecision decision) {
@@ -276,7 +313,7 @@ public final class RejoinGate {
     }
 
     private boolean finishIfCaughtUp() {
-        if (permitsVoteFor(replica.getLastEntry())) {
+        if (!hasCaughtUp && permitsVoteFor(replica.getLastEntry())) {
             if (replica.createReport().state().hasLostData() && !overrideScope.hasOverride()) {
                 replica.deleteQuarantinedFiles();
             }
@@ -287,28 +324,8 @@ public final class RejoinGate {
         return hasCaughtUp;
     }
 
-    private <Q> CompletableFuture<List<ReplicaReport>> collectReports(
-            Endpoint<Q, ReplicaReport> endpoint, Q request, long timeoutMillis) {
-        List<CompletableFuture<Optional<ReplicaReport>>> calls = knownNodes.stream()
-                .filter(node -> !node.equals(transport.getLocalAddress()))
-                .map(node -> callPeer(node, endpoint, request, timeoutMillis))
-                .toList();
-        return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
-                .thenApply(_ ->
-                        calls.stream().flatMap(call -> call.join().stream()).toList());
-    }
-
-    private CompletableFuture<Long> requestTerm(NodeAddress candidate) {
-        return transport
-                .call(candidate, ReplicaReport.ENDPOINT, Empty.INSTANCE, REPORT_TIMEOUT_MILLIS)
-                .thenApply(report -> report.state().term());
-    }
-
-    private <Q, R> CompletableFuture<Optional<R>> callPeer(
-            NodeAddress node, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
-        return transport
-                .call(node, endpoint, request, timeoutMillis)
-                .thenApply(Optional::of)
-                .exceptionally(failure -> Optional.empty());
+    private CompletableFuture<List<ReplicaReport>> collectReports() {
+        return peers.collectReports(
+                knownNodes, ReplicaReport.ENDPOINT, Empty.INSTANCE, PeerCalls.REPORT_TIMEOUT_MILLIS);
     }
 }

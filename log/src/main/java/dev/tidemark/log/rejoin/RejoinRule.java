@@ -62,9 +62,42 @@ final class RejoinRule {
                         .orElse(null);
     }
 
+    /** Returns whether a member has not reported, so that the reporters may follow it. */
+    boolean mayHaveAbsentLeader() {
+        return listClusterIds().size() == 1
+                && !listReporters().containsAll(getNewestReport().membership().listMembers());
+    }
+
+    List<NodeAddress> listReporters() {
+        return listAddresses(reports.stream());
+    }
+
+    /** Returns the reporters that can be fenced in memory, and whose report of a durable fence {@code fenced} lacks. */
+    List<NodeAddress> listMemoryFenceTargets(RejoinRule fenced) {
+        return listAddresses(reports.stream()
+                .filter(ReplicaReport::supportsMemoryFence)
+                .filter(report -> !fenced.listReporters().contains(report.getAddress())));
+    }
+
+    /**
+     * Adds the reports of replicas that were fenced only in memory, after all of this rule's reporters had stored the fence's term. They
+     * count only if those form a quorum: a replica that restarts forgets its fence, and its gate must then find that term.
+     */
+    RejoinRule addMemoryFencedReports(List<ReplicaReport> memoryFenced) {
+        RejoinRule combined = new RejoinRule(
+                local,
+                Stream.of(reports, foreignReports, memoryFenced)
+                        .flatMap(List::stream)
+                        .filter(report -> !report.equals(local))
+                        .toList(),
+                seeds);
+        return combined.getNewestReport().membership().containsQuorum(listReporters()) ? combined : this;
+    }
+
     /**
      * Returns the replica that must become a member before an override can lead to an election, or null: one that is no member but
-     * alone has the last entry, or the local one if the members lack exactly its vote.
+     * alone has the last entry, or the local one if the members lack exactly its vote. A joint membership that
+     * lacks a quorum is replaced by its larger group.
      */
     @Nullable
     Reinstatement findReinstatement() {
@@ -72,7 +105,12 @@ final class RejoinRule {
         Membership membership = newest.membership();
         List<NodeAddress> members = membership.replicas();
         if (!membership.oldReplicas().isEmpty()) {
-            return null;
+            Reinstatement request = new Reinstatement(local.getAddress(), membership);
+            return membership.listMembers().contains(local.getAddress())
+                            && !membership.containsQuorum(listReporters())
+                            && request.getNextMembership().containsQuorum(listReporters())
+                    ? request
+                    : null;
         }
         if (!getNewestElectableReport().lastEntry().equals(newest.lastEntry())) {
             return new Reinstatement(newest.getAddress(), membership);
@@ -127,7 +165,7 @@ final class RejoinRule {
         }
         ReplicaReport floor = evidence == Evidence.FENCED_MEMBERS ? electable : newest;
         // A single replica draws the id of a new cluster, so that all agree on it.
-        NodeAddress founder = listAddresses(reports.stream()).stream()
+        NodeAddress founder = listReporters().stream()
                 .filter(newest.membership().listMembers()::contains)
                 .min(Comparator.comparing(NodeAddress::toString))
                 .orElse(newest.membership().replicas().getFirst());
@@ -154,7 +192,7 @@ final class RejoinRule {
             awaited.addAll(seeds);
         }
         List<NodeAddress> absent = new ArrayList<>(awaited);
-        absent.removeAll(listAddresses(reports.stream()));
+        absent.removeAll(listReporters());
         List<NodeAddress> lacking = listAddresses(reports.stream().filter(ReplicaReport::lacksData));
         if (!absent.isEmpty()
                 && (evidence == Evidence.ALL_MEMBERS || awaitsSeeds || !toleratesAbsence(membership, absent))) {
@@ -204,7 +242,7 @@ final class RejoinRule {
         });
     }
 
-    private long getHighestTerm() {
+    long getHighestTerm() {
         return reports.stream().mapToLong(report -> report.state().term()).max().orElseThrow();
     }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.log.rejoin;
 
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.core.codec.Since;
 import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.Membership;
 import dev.tidemark.log.store.ReplicaState;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param membership the latest stored membership, or else the configured initial replicas
  * @param membershipEntry the entry or snapshot that stores {@code membership}
  * @param hasCaughtUp whether its log has reached its restriction since its own start
+ * @param supportsMemoryFence whether it knows that the cluster has the version that introduced a fence in memory
  */
 public record ReplicaReport(
         ReplicaState state,
@@ -24,7 +27,8 @@ public record ReplicaReport(
         Membership membership,
         EntryId membershipEntry,
         boolean isLeading,
-        boolean hasCaughtUp) {
+        boolean hasCaughtUp,
+        @Since(ClusterVersion.V0_6) boolean supportsMemoryFence) {
     public static final Endpoint<Empty, ReplicaReport> ENDPOINT = Endpoint.of(
                     "log.getReport", Lane.CONTROL, Empty.class, ReplicaReport.class)
             .withCrossLogAccess();

@@ -204,13 +204,14 @@ final class LogCluster implements AutoCloseable {
 
     /** Repeats the request after a change of leader, as the controller does. */
     void changeReplicas(List<NodeAddress> members) {
-        waitUntil(
-                "the members " + members,
-                () -> awaitLeader()
-                        .log()
-                        .changeReplicas(members)
-                        .handle((_, failure) -> failure == null)
-                        .join());
+        waitUntil("the members " + members, () -> {
+            RaftLog leader = awaitLeader().log();
+            leader.setLearners(members);
+            return leader.changeReplicas(members)
+                    .handle((_, failure) -> failure == null)
+                    .join();
+        });
+        replicas.values().forEach(replica -> replica.log().setLearners(List.of()));
     }
 
     /** Kills a follower, removes it as the controller would, and returns its address. */

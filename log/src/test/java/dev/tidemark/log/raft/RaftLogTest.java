@@ -188,7 +188,7 @@ class RaftLogTest {
 
             List<NodeAddress> allReplicas = Stream.concat(Stream.of(founder.address()), successors.stream())
                     .toList();
-            assertThat(founder.log().changeReplicas(allReplicas)).succeedsWithin(TIMEOUT);
+            cluster.changeReplicas(allReplicas);
             assertThat(founder.log().changeReplicas(successors))
                     .failsWithin(TIMEOUT)
                     .withThrowableThat()
@@ -229,7 +229,7 @@ class RaftLogTest {
             assertThat(leader.log().changeReplicas(List.of(leader.address(), LogCluster.createAddress(1))))
                     .failsWithin(TIMEOUT)
                     .withThrowableThat()
-                    .withMessageContaining("failed to catch up");
+                    .withMessageContaining("has not copied the log");
             cluster.commitEntries(1, 10);
         }
     }

@@ -108,6 +108,7 @@ class RejoinGateTest {
                     lagging.membership(),
                     lagging.membershipEntry(),
                     false,
+                    false,
                     false);
             holder.register(ReplicaReport.ENDPOINT, _ -> CompletableFuture.completedFuture(report));
             survivors.forEach(replica -> replica.log().awaitClusterId().join());

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -97,6 +98,23 @@ class SlowLeaderDetectorTest {
 
         runWindows(3, 500, node -> node == leaders.getLast() ? 12_000 : 2_000);
         assertThat(leaders).as("after the successor was as slow").hasSize(separateHosts ? 2 : 1);
+    }
+
+    /** The leader's round trips are log-normal around 30 ms, and it is fast in every third window. */
+    @Test
+    void transfersFromAStarvedLeaderWithinTenWindows() {
+        int lateCount = 0;
+        for (int trial = 0; trial < 1000; trial++) {
+            detectors.clear();
+            leaders.subList(1, leaders.size()).clear();
+            runWindows(3, 10, _ -> 2_000);
+            for (int window = 0; window < 10; window++) {
+                long leaderMicros = window % 3 == 2 ? 2_000 : (long) (30_000 * Math.exp(random.nextGaussian() / 2));
+                runWindows(3, 1, node -> node == 0 ? leaderMicros : 2_000);
+            }
+            lateCount += leaders.size() == 1 ? 1 : 0;
+        }
+        assertThat(lateCount).isLessThan(20);
     }
 
     private void runWindows(int memberCount, int windowCount, IntToLongFunction delayMicrosByNode) {

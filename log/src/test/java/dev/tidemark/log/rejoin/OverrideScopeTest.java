@@ -18,7 +18,18 @@ class OverrideScopeTest {
     private final OverrideScope scope = new OverrideScope();
 
     @Test
-    void coversAPeerThatHasNeverAnsweredAtOnce() {
+    void coversAMemberThatHasNeverAnsweredOnlyAfterTheMinimumSilence() {
+        Membership membership = new Membership(List.of(LAGGING.getAddress(), NEWEST.getAddress()), List.of());
+        ReplicaReport local = new ReplicaReport(
+                LAGGING.state(), LAGGING.lastEntry(), membership, EntryId.ORIGIN, false, false, false);
+        scope.startObservation(1);
+        scope.recordOverride();
+        assertThat(scope.coversAbsentPeers(local, List.of(), SILENCE_NANOS)).isFalse();
+        assertThat(scope.coversAbsentPeers(local, List.of(), SILENCE_NANOS + 1)).isTrue();
+    }
+
+    @Test
+    void takesEffectAtOnceIfNoMemberIsAbsent() {
         assertThat(scope.coversAbsentPeers(EMPTY, List.of(), 0)).isFalse();
         scope.recordOverride();
         assertThat(scope.coversAbsentPeers(EMPTY, List.of(), 0)).isTrue();
@@ -59,6 +70,7 @@ class OverrideScopeTest {
                 new EntryId(1, lastIndex),
                 new Membership(List.of(address), List.of()),
                 EntryId.ORIGIN,
+                false,
                 false,
                 false);
     }

@@ -43,6 +43,22 @@ class RejoinRuleTest {
         assertThat(hasCommittedMembership(createReport(2, 1, 15, STABLE, 15))).isTrue();
     }
 
+    @Test
+    void fenceInMemoryCountsOnlyIfAQuorumHasStoredItsTerm() {
+        ReplicaReport local = createReport(1, 2, 10, STABLE, 10);
+        ReplicaReport second = createReport(2, 1, 10, STABLE, 10);
+        ReplicaReport third = createReport(3, 1, 10, STABLE, 10);
+
+        assertThat(new RejoinRule(local, List.of(second), List.of())
+                        .addMemoryFencedReports(List.of(third))
+                        .listReporters())
+                .isEqualTo(STABLE.replicas());
+        assertThat(new RejoinRule(local, List.of(), List.of())
+                        .addMemoryFencedReports(List.of(second, third))
+                        .listReporters())
+                .containsExactly(local.getAddress());
+    }
+
     /** Replica 1 has the most entries, and replica 3 has restarted with an old disk. */
     private static boolean hasCommittedMembership(ReplicaReport secondReport) {
         return new RejoinRule(
@@ -59,6 +75,7 @@ class RejoinRuleTest {
                 new EntryId(1, lastIndex),
                 membership,
                 new EntryId(1, membershipIndex),
+                false,
                 false,
                 false);
     }

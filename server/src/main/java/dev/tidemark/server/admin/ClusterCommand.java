@@ -4,11 +4,9 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.tidemark.commit.format.Topology.Role;
-import dev.tidemark.log.raft.RaftLog;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.local.LocalCluster;
 import dev.tidemark.server.local.LocalNode;
-import dev.tidemark.transport.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -150,7 +148,7 @@ public final class ClusterCommand {
     @Command(
             name = "force-rejoin",
             description =
-                    "Let a log replica vote although it cannot establish that it has all that it acknowledged. Only for a majority that is lost for good.")
+                    "Resume the log with the replicas that answer, although they may lack acknowledged writes. Only for replicas that are lost for good.")
     void forceRejoin(
             @Mixin ClusterTarget target,
             @Option(
@@ -158,11 +156,17 @@ public final class ClusterCommand {
                             required = true,
                             description = "Confirm that acknowledged writes may be lost.")
                     boolean confirmed,
-            @Parameters(paramLabel = "ID", arity = "0..1", description = "The node; with --config, that file's node.")
+            @Parameters(
+                            paramLabel = "ID",
+                            arity = "0..1",
+                            description = "Any running log node; with --config, that file's node.")
                     @Nullable
                     Integer nodeId) {
         try (AdminClient client = target.connect()) {
-            client.callNode(target.loadConfig(nodeId).address(), RaftLog.OVERRIDE_REJOIN_GATE, Empty.INSTANCE);
+            System.out.println(
+                    new ForcedRejoin(client, target.loadConfig(nodeId)).resumeLog()
+                            ? "the log commits again"
+                            : "the log commits, so nothing was overridden");
         }
     }
 

@@ -48,6 +48,7 @@ final class ControllerLink {
     private volatile boolean available;
     private volatile FaultTolerance tolerance = FaultTolerance.NONE;
     private volatile boolean isLogReplica;
+    private volatile @Nullable String stallReason;
     private volatile long lastTimestamp;
     private volatile long maxTimestamp;
     private volatile long lastResponseNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
@@ -110,6 +111,12 @@ final class ControllerLink {
         return System.nanoTime() - lastResponseNanos < CONTACT_TIMEOUT_NANOS ? tolerance : FaultTolerance.NONE;
     }
 
+    /** Returns why the log commits nothing although its leader answers, or null. Reads may still work. */
+    @Nullable
+    String findStallReason() {
+        return stallReason;
+    }
+
     /** Returns why the cluster cannot serve SQL through this node, or null if it can. */
     @Nullable
     String findOutageReason() {
@@ -158,6 +165,7 @@ final class ControllerLink {
             }
             available = response.available();
             tolerance = response.tolerance();
+            stallReason = response.stallReason();
             acceptedLogId = response.logId();
             // The controller refuses the heartbeat if the listed node has another address.
             if (topology.nodes().containsKey(config.id())) {

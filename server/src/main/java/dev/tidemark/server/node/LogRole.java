@@ -3,6 +3,7 @@ package dev.tidemark.server.node;
 import dev.tidemark.commit.cluster.ClusterState;
 import dev.tidemark.commit.control.ClusterController;
 import dev.tidemark.commit.control.ControlledLog;
+import dev.tidemark.commit.control.Heartbeat;
 import dev.tidemark.commit.disk.DiskLimits;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.sequencer.SequencerClock;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A log replica with the sequencer and the controller that run on it while it leads. */
@@ -31,11 +33,14 @@ final class LogRole implements ControlledLog, AutoCloseable {
     static final String NO_MEMBER_REASON = "the log replica is not a member";
 
     private static final int PROBE_TIMEOUT_MILLIS = 5_000;
+    /** A running node sends nothing before the handshake, so its probe takes this long. */
+    private static final int TUNNEL_PROBE_TIMEOUT_MILLIS = 2_000;
 
     private final Map<NodeAddress, NodeAddress> peerRoutes;
     private final NodeAddress localAddress;
     private final SequencerService sequencer;
     private final RaftLog log;
+    private final ClusterController controller;
     private final ScheduledExecutorService controllerThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
 
@@ -82,7 +87,8 @@ final class LogRole implements ControlledLog, AutoCloseable {
             }
         });
         sequencer.start(log);
-        new ClusterController(config.control(), this, SequencerClock.SYSTEM).start(transport, controllerThread);
+        controller = new ClusterController(config.control(), this, SequencerClock.SYSTEM);
+        controller.start(transport, controllerThread);
     }
 
     @Override
@@ -131,6 +137,21 @@ final class LogRole implements ControlledLog, AutoCloseable {
     }
 
     @Override
+    public void setLearners(List<NodeAddress> learners) {
+        log.setLearners(learners);
+    }
+
+    @Override
+    public boolean hasCopiedLog(NodeAddress address) {
+        return log.hasCopiedLog(address);
+    }
+
+    @Override
+    public @Nullable String findStallReason() {
+        return log.findStallReason();
+    }
+
+    @Override
     public CompletableFuture<?> changeReplicas(List<NodeAddress> replicas) {
         return log.changeReplicas(replicas);
     }
@@ -141,9 +162,19 @@ final class LogRole implements ControlledLog, AutoCloseable {
             // A refusal would come from the tunnel, and says nothing about the process behind it.
             return CompletableFuture.completedFuture(true);
         }
-        return CompletableFuture.supplyAsync(
-                () -> !PortProbe.isRefused(address, PROBE_TIMEOUT_MILLIS),
-                Thread.ofPlatform().name("port-probe").daemon()::start);
+        return startProbe(() -> !PortProbe.isRefused(address, PROBE_TIMEOUT_MILLIS));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> probeRoute(NodeAddress address) {
+        return peerRoutes.get(address) instanceof NodeAddress tunnel
+                ? startProbe(() -> !PortProbe.isRefusedOrClosed(tunnel, TUNNEL_PROBE_TIMEOUT_MILLIS))
+                : probePort(address);
+    }
+
+    void recordResponse(Heartbeat.Response response) {
+        log.setClusterVersion(response.clusterVersion());
+        controller.recordResponse(response);
     }
 
     void setDiskLimits(DiskLimits limits) {
@@ -180,5 +211,10 @@ final class LogRole implements ControlledLog, AutoCloseable {
         log.close();
         sequencer.close();
         controllerThread.shutdownNow();
+    }
+
+    private static CompletableFuture<Boolean> startProbe(Supplier<Boolean> probe) {
+        return CompletableFuture.supplyAsync(
+                probe, Thread.ofPlatform().name("port-probe").daemon()::start);
     }
 }

@@ -291,6 +291,7 @@ final class NodeServer implements AutoCloseable {
                     .reduce(0, Math::max);
         }
         if (log != null) {
+            log.recordResponse(response);
             long archiveLimit = archiver == null
                     ? Long.MAX_VALUE
                     : archiveHold.computeTruncationLimit(
@@ -336,7 +337,7 @@ final class NodeServer implements AutoCloseable {
         if (closing) {
             return createStatus(State.STOPPING, "");
         }
-        String outageReason = controller.findOutageReason();
+        String outageReason = findOutageReason();
         String logReason = log == null ? null : log.findCatchUpReason();
         Topology topology = controller.getTopology();
         Topology.Node assigned = topology.nodes().get(config.id());
@@ -380,6 +381,15 @@ final class NodeServer implements AutoCloseable {
                 ? createStatus(
                         State.CATCHING_UP, "%d of %d partitions serve".formatted(servingCount, partitions.size()))
                 : createStatus(State.SERVING, "");
+    }
+
+    /** The local log replica knows best why nothing commits, but it also lacks a leader during every failover. */
+    private @Nullable String findOutageReason() {
+        String reason = controller.findOutageReason();
+        if (log != null && (reason != null || log.isLeading()) && log.findStallReason() instanceof String stallReason) {
+            return stallReason;
+        }
+        return reason != null ? reason : controller.findStallReason();
     }
 
     private NodeStatus createStatus(State state, String detail) {

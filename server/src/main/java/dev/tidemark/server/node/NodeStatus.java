@@ -36,7 +36,7 @@ public record NodeStatus(
 
     /** The condition of a node. The last two are concluded by the caller. */
     public enum State {
-        /** Not in contact with a log leader, or some partition has no serving replica. */
+        /** Not in contact with a log leader, the log commits nothing, or some partition has no serving replica. */
         STARTING,
         /** The cluster serves SQL, but this node's log or partitions are not yet current. */
         CATCHING_UP,

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.commit.format.Topology.Role;
 import dev.tidemark.commit.outcome.OutcomeHorizon;
+import dev.tidemark.log.raft.RaftLog;
+import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.server.local.LocalNode;
 import dev.tidemark.server.node.NodeStatus;
 import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.TestCluster;
+import dev.tidemark.transport.Empty;
+import dev.tidemark.transport.NettyTransport;
+import dev.tidemark.transport.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -207,10 +212,22 @@ class ForceRejoinTest {
 
             if (isPausedAtOverride) {
                 cluster.pauseNode(3);
-                overrideGate(cluster, 4);
-                overrideGate(cluster, 5);
+                CommandResult result = cluster.runClusterCommand("force-rejoin", "--accept-data-loss", 4);
+                assertThat(result.exitStatus()).isOne();
+                assertThat(result.errorOutput())
+                        .contains("[%s] do not answer"
+                                .formatted(cluster.getLocalCluster()
+                                        .getNode(3)
+                                        .loadConfig()
+                                        .address()));
             } else {
-                overrideGate(cluster, 4);
+                // The command would override the survivor too, and so let it lead before it is paused.
+                NodeConfig config = cluster.getLocalCluster().getNode(4).loadConfig();
+                try (NettyTransport transport = config.createTransport(new NodeAddress("test", 0), 1)) {
+                    transport
+                            .call(config.address(), RaftLog.OVERRIDE_REJOIN_GATE, Empty.INSTANCE, 30_000)
+                            .join();
+                }
                 cluster.waitForLogMessage(4, "rejoins under");
                 cluster.pauseNode(3);
             }
@@ -247,13 +264,10 @@ class ForceRejoinTest {
                         == 3);
     }
 
-    private static void overrideGate(TestCluster cluster, int nodeId) throws IOException, InterruptedException {
-        cluster.runClusterCommand("force-rejoin", "--accept-data-loss", nodeId).getSuccessfulOutput();
-    }
-
     private static void forceRejoin(TestCluster cluster) throws IOException, InterruptedException {
-        overrideGate(cluster, 3);
-        overrideGate(cluster, 4);
+        assertThat(cluster.runClusterCommand("force-rejoin", "--accept-data-loss", 3)
+                        .getSuccessfulOutput())
+                .contains("commits again");
         TestCluster.waitUntil(
                 "all nodes serve",
                 () -> cluster.describeNodes().stream().allMatch(node -> node.state() == NodeStatus.State.SERVING));

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -60,7 +61,7 @@ class MembershipTest {
 
     @Test
     void restartsALogReplicaWhileAnotherIsAwayWhichServesOnlyOnceItVotes() throws Exception {
-        try (TestCluster cluster = TestCluster.start(3)) {
+        try (TestCluster cluster = TestCluster.start(3, "worker-down-seconds=10")) {
             CounterLoad load = new CounterLoad(cluster, 1);
             cluster.pauseNode(3);
             TestCluster.waitUntil(
@@ -72,6 +73,32 @@ class MembershipTest {
             TestCluster.waitUntil(
                     "node 3 serves", () -> cluster.describeNodes().getLast().state() == State.SERVING);
             cluster.killNodes(2);
+            load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void pausedLogReplicaStaysAMemberAndReplacesALostLeader() throws Exception {
+        try (TestCluster cluster = TestCluster.start(3, "worker-down-seconds=600")) {
+            int leaderId = cluster.getLeaderId();
+            int pausedId = leaderId % 3 + 1;
+            int survivorId = pausedId % 3 + 1;
+            CounterLoad load = new CounterLoad(cluster, survivorId);
+            cluster.pauseNode(pausedId);
+            Thread.sleep(Duration.ofSeconds(8));
+
+            cluster.killNodes(leaderId);
+            TestCluster.waitUntil(
+                    "the status says why nothing commits",
+                    () -> cluster.describeNodes()
+                            .get(survivorId - 1)
+                            .detail()
+                            .matches("the log has no leader, and its members \\[.+, .+] do not answer.*"));
+            cluster.resumeNode(pausedId);
+
+            TestCluster.waitUntil(
+                    "node " + survivorId + " serves",
+                    () -> cluster.describeNodes().get(survivorId - 1).state() == State.SERVING);
             load.stopAndVerify();
         }
     }

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogSimulationTest {
     private static final int FAULT_COUNT = 25;
     private static final int SCENARIO_SEED_COUNT = 20;
+    private static final long RECOVERY_TIMEOUT_MILLIS = 10_000;
     private static final long FENCE_MILLIS = RejoinGate.FENCE_DELAY.toMillis();
 
     @Test
@@ -48,6 +49,9 @@ class LogSimulationTest {
                             "confirmed read",
                             "read of a deposed leader",
                             "fence",
+                            "fence in memory",
+                            "hung disk",
+                            "resignation",
                             "forgotten promise",
                             "removal of a drained member",
                             "removal of a silent member",
@@ -95,8 +99,10 @@ class LogSimulationTest {
         });
     }
 
-    @Test
-    void absentLeaderCannotCommitWithAForgottenAcknowledgment() {
+    /** With {@code hangsDisk}, one follower is fenced only in memory when the entry reaches it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void absentLeaderCannotCommitWithAForgottenAcknowledgment(boolean hangsDisk) {
         runSeeds(SCENARIO_SEED_COUNT, seed -> {
             SimulatedLog cluster = startIdleLog(seed, 5);
             List<NodeAddress> nodes = listFollowersAndLeader(cluster);
@@ -110,9 +116,18 @@ class LogSimulationTest {
             cluster.network.runFor(1000);
             cluster.network.dropMessages(message -> message.involves(leader)
                     && (message.kind() == Kind.GATE || message.target().equals(follower)));
+            ModelProcess lateFollower = cluster.processes.get(nodes.get(1));
+            if (hangsDisk) {
+                lateFollower.hangDisk();
+                // Their later term would end the leadership first.
+                cluster.network.dropMessages(message -> nodes.subList(2, 4).contains(message.source())
+                        && message.target().equals(leader));
+            }
             cluster.startProcess(diskBeforeAppend);
             cluster.requireProgress("the follower's admission", () -> cluster.processes.get(follower).raft != null);
             delayedEntries.removeFilter();
+            cluster.network.runFor(20);
+            lateFollower.resumeDisk();
             cluster.network.runFor(1000);
 
             assertThat(cluster.getLastCommittedId().index()).isLessThan(index);
@@ -122,8 +137,8 @@ class LogSimulationTest {
 
     /** One of four is drained, or one of five is silent. It campaigns under the joint entry, and only the leader has the next one. */
     @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void leavingCandidateCannotWinWithAForgottenVote(int replicaCount) {
+    @CsvSource({"4, false", "5, false", "4, true", "5, true"})
+    void leavingCandidateCannotWinWithAForgottenVote(int replicaCount, boolean hangsDisk) {
         runSeeds(SCENARIO_SEED_COUNT, seed -> {
             SimulatedLog cluster = startIdleLog(seed, replicaCount);
             SimulatedNetwork network = cluster.network;
@@ -148,9 +163,13 @@ class LogSimulationTest {
             Filter delayedRequests = network.holdMessages(
                     message -> message.kind() == Kind.VOTE && !earlyVoters.contains(message.target()));
             ModelRaft candidate = cluster.processes.get(leaving).raft;
+            ModelLeader earlierLeader = candidate.lastLeader;
             candidate.startPreVote();
             network.runFor(100);
             network.dropMessages(message -> message.kind() == Kind.GATE && message.involves(leaving));
+            if (hangsDisk) {
+                cluster.processes.get(lateVoter).hangDisk();
+            }
             for (NodeAddress voter : earlyVoters) {
                 assertThat(cluster.copyDisk(voter).state.vote()).isEqualTo(leaving);
                 cluster.startProcess(new ModelDisk(voter));
@@ -161,9 +180,11 @@ class LogSimulationTest {
             lostEntries.removeFilter();
             network.runFor(3000);
             delayedRequests.removeFilter();
+            network.runFor(20);
+            cluster.processes.get(lateVoter).resumeDisk();
             network.runFor(1000);
 
-            assertThat(candidate.leader).isNull();
+            assertThat(candidate.lastLeader).isSameAs(earlierLeader);
             resumeLog(cluster);
         });
     }
@@ -252,6 +273,125 @@ class LogSimulationTest {
             cluster.startProcess(disk);
             cluster.requireConvergence();
         });
+    }
+
+    /** With {@code addsNode}, a new log node joins at the same time. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "3, true", "5, false"})
+    void commitsResumeIfOnlyTheHeartbeatsOfTheLeaderArrive(int replicaCount, boolean addsNode) {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = new SimulatedLog(seed, replicaCount);
+            NodeAddress leader = listFollowersAndLeader(cluster).getLast();
+            if (addsNode) {
+                cluster.startProcess(new ModelDisk(cluster.registerNode()));
+                cluster.network.runFor(cluster.network.random.nextInt(1500));
+            }
+            cluster.network.dropMessages(
+                    message -> message.hasEntries() && message.source().equals(leader));
+
+            requirePromptCommit(cluster);
+            resumeLog(cluster);
+        });
+    }
+
+    @Test
+    void leaderStaysIfAMajorityGetsItsEntries() {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = new SimulatedLog(seed, 3);
+            NodeAddress follower = listFollowersAndLeader(cluster).getFirst();
+            long term = cluster.getLastLeaderTerm();
+            cluster.network.dropMessages(
+                    message -> message.hasEntries() && message.target().equals(follower));
+            cluster.network.runFor(30_000);
+
+            assertThat(cluster.getLastLeaderTerm()).isEqualTo(term);
+        });
+    }
+
+    /** As a fourth member it would stop the log, because another one stores nothing. */
+    @Test
+    void learnerThatGetsNoEntriesDoesNotVote() {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = new SimulatedLog(seed, 3);
+            NodeAddress learner = cluster.registerNode();
+            cluster.processes.get(listFollowersAndLeader(cluster).getFirst()).hangDisk();
+            cluster.network.dropMessages(
+                    message -> message.hasEntries() && message.target().equals(learner));
+            cluster.startProcess(new ModelDisk(learner));
+            cluster.network.runFor(10_000);
+
+            requirePromptCommit(cluster);
+            cluster.requireMembers(cluster.founders);
+        });
+    }
+
+    @Test
+    void memberThatWasCutOffReplacesALostLeader() {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = new SimulatedLog(seed, 3);
+            List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            Filter partition = cluster.network.dropMessages(message -> message.involves(nodes.getFirst()));
+            cluster.network.runFor(12_000);
+            cluster.crashProcess(nodes.getLast());
+            partition.removeFilter();
+
+            requirePromptCommit(cluster);
+        });
+    }
+
+    /** Only one disk has the entry of the last term, so the restart needs a fence. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptiedReplicaRejoinsWhileAnotherDiskHangs(boolean hasReachedV06) {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = new SimulatedLog(seed, 3);
+            cluster.hasReachedV06 = hasReachedV06;
+            List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            ModelProcess hanging = cluster.processes.get(nodes.getFirst());
+            hanging.hangDisk();
+            cluster.processes.get(nodes.get(1)).raft.startCandidacy();
+            cluster.requireCommitOnAll(nodes.subList(1, 3));
+            cluster.startProcess(new ModelDisk(nodes.getLast()));
+
+            if (hasReachedV06) {
+                requirePromptCommit(cluster);
+            } else {
+                cluster.network.runFor(2 * FENCE_MILLIS);
+                assertThat(cluster.processes.get(nodes.getLast()).raft).isNull();
+            }
+            hanging.resumeDisk();
+            cluster.requireConvergence();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void replicaThatCannotCallTheLeaderRejoinsWithoutAnElection(int replicaCount) {
+        runSeeds(SCENARIO_SEED_COUNT, seed -> {
+            SimulatedLog cluster = new SimulatedLog(seed, replicaCount);
+            List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+            long term = cluster.getLastLeaderTerm();
+            cluster.network.dropMessages(message -> message.kind() == Kind.GATE
+                    && message.involves(nodes.getFirst())
+                    && message.involves(nodes.getLast()));
+            cluster.startProcess(new ModelDisk(nodes.getFirst()));
+            cluster.network.runFor(2 * FENCE_MILLIS);
+
+            cluster.requireCommitOnAll(nodes);
+            assertThat(cluster.getLastLeaderTerm()).isEqualTo(term);
+        });
+    }
+
+    /** Requires the commit of an entry that is appended after this call. */
+    private static void requirePromptCommit(SimulatedLog cluster) {
+        long index = cluster.processes.values().stream()
+                .mapToLong(process -> process.disk.entries.size())
+                .max()
+                .orElseThrow();
+        assertThat(cluster.network.runUntil(
+                        () -> cluster.getLastCommittedId().index() > index, RECOVERY_TIMEOUT_MILLIS))
+                .as("a commit within %d ms", RECOVERY_TIMEOUT_MILLIS)
+                .isTrue();
     }
 
     /** All others restart only after the removal of the lost replica. One of five may restart at once. */

@@ -5,10 +5,12 @@ import dev.tidemark.commit.control.simulation.ModelDisk.Entry;
 import dev.tidemark.commit.control.simulation.SimulatedNetwork.Kind;
 import dev.tidemark.commit.control.simulation.SimulatedNetwork.Message;
 import dev.tidemark.commit.format.Topology.Node;
+import dev.tidemark.log.raft.FollowerProgress;
 import dev.tidemark.log.rejoin.VoteRestriction;
 import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.Membership;
 import dev.tidemark.transport.NodeAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,12 +18,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * The leader of one term, whose membership the real {@link LogMembership} chooses. Like JRaft, it sends entries before it syncs
+ * The leader of one term, whose membership and end the real {@link LogMembership} and {@link FollowerProgress} decide. Like JRaft, it sends entries before it syncs
  * them, keeps the acknowledgments of a follower that has restarted, and makes every change through a joint entry.
  */
-final class ModelLeader {
+final class ModelLeader implements LogMembership.Observations {
+    static final Duration DOWN_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final long APPEND_TIMEOUT_MILLIS = 2000;
     private static final long TICK_MILLIS = 200;
     private static final long LIVENESS_MILLIS = 2000;
     private static final int MAX_REQUEST_ENTRY_COUNT = 16;
@@ -40,12 +47,16 @@ final class ModelLeader {
     private final TreeMap<Integer, CompletableFuture<VoteRestriction>> barriersByIndex = new TreeMap<>();
     /** The membership entry that is not committed yet, or 0. */
     private int changeIndex;
-    /** The membership whose new replicas are catching up, or none. */
-    private List<NodeAddress> nextReplicas = List.of();
+
+    private List<NodeAddress> learners = List.of();
+    private final FollowerProgress progress = new FollowerProgress();
 
     private final class Peer {
         int sentIndex = disk.entries.size();
         int acknowledgedIndex;
+        /** Unlike {@link #acknowledgedIndex}, this falls when the follower refuses a request. */
+        int matchedIndex;
+
         long responseMillis = network.getMillis();
         long heartbeatMillis = Long.MIN_VALUE;
     }
@@ -110,6 +121,18 @@ final class ModelLeader {
             raft.stepDown();
             return;
         }
+        if (cluster.hasElectionTimers
+                && !raft.process.isPreviousRelease
+                && progress.detectReplicationFailure(
+                        address,
+                        raft.getMembership(),
+                        disk.syncedCount,
+                        follower -> cluster.processes.get(follower).disk.syncedCount,
+                        getNanos())) {
+            raft.resignLeadership();
+            return;
+        }
+        listFollowers().forEach(follower -> sendRequest(follower, getPeer(follower).matchedIndex, List.of()));
         for (NodeAddress node : cluster.listRunningAddresses()) {
             network.sendMessage(new Message(
                     node, address, Kind.NODE_HEARTBEAT, () -> getPeer(node).heartbeatMillis = network.getMillis()));
@@ -127,45 +150,58 @@ final class ModelLeader {
 
     private void advanceMembership() {
         List<NodeAddress> current = raft.getMembership().replicas();
-        if (nextReplicas.isEmpty()) {
-            nextReplicas = new LogMembership(cluster.topology, current, this::isLive, this::isSilent).computeNext();
-            nextReplicas.stream().filter(node -> !current.contains(node)).forEach(node -> {
-                getPeer(node).responseMillis = network.getMillis();
-                getPeer(node).acknowledgedIndex = 0;
-            });
-        }
-        List<NodeAddress> added =
-                nextReplicas.stream().filter(node -> !current.contains(node)).toList();
-        if (nextReplicas.equals(current) || !added.stream().allMatch(this::isReplicating)) {
-            nextReplicas = List.of();
-        } else if (!nextReplicas.contains(address)) {
-            transferLeadership(nextReplicas.get(network.random.nextInt(nextReplicas.size())));
-            nextReplicas = List.of();
-        } else if (added.stream().allMatch(node -> getPeer(node).acknowledgedIndex >= Math.max(1, commitIndex - 8))) {
-            cluster.checkChange(current, nextReplicas);
-            changeIndex = appendEntry(new Membership(nextReplicas, current));
-            nextReplicas = List.of();
+        LogMembership rule = new LogMembership(cluster.topology, current, DOWN_TIMEOUT, this);
+        learners = rule.listLearners();
+        List<NodeAddress> next = rule.computeNext();
+        if (!next.contains(address)) {
+            transferLeadership(next.get(network.random.nextInt(next.size())));
+        } else if (!next.equals(current)) {
+            cluster.checkChange(current, next);
+            changeIndex = appendEntry(new Membership(next, current));
         }
     }
 
     private void sendEntries(NodeAddress follower) {
         Peer peer = getPeer(follower);
-        EntryId previous = disk.getId(peer.sentIndex);
-        int lastIndex = Math.min(disk.entries.size(), peer.sentIndex + MAX_REQUEST_ENTRY_COUNT);
-        List<Entry> entries = List.copyOf(disk.entries.subList(peer.sentIndex, lastIndex));
-        peer.sentIndex = lastIndex;
-        raft.sendRequest(follower, Kind.APPEND, receiver -> {
+        int previousIndex = peer.sentIndex;
+        peer.sentIndex = Math.min(disk.entries.size(), previousIndex + MAX_REQUEST_ENTRY_COUNT);
+        sendRequest(follower, previousIndex, List.copyOf(disk.entries.subList(previousIndex, peer.sentIndex)));
+    }
+
+    private void sendRequest(NodeAddress follower, int previousIndex, List<Entry> entries) {
+        Peer peer = getPeer(follower);
+        EntryId previous = disk.getId(previousIndex);
+        int lastIndex = previousIndex + entries.size();
+        FollowerProgress.Request request =
+                new FollowerProgress.Request(term, lastIndex, !entries.isEmpty(), commitIndex, getNanos());
+        AtomicBoolean isAnswered = new AtomicBoolean();
+        if (request.hasEntries()) {
+            scheduleAction(APPEND_TIMEOUT_MILLIS, () -> {
+                if (!isAnswered.get()) {
+                    progress.recordFailure(follower);
+                }
+            });
+        }
+        raft.sendRequest(follower, Kind.APPEND, request.hasEntries(), receiver -> {
             ModelDisk receiverDisk = receiver.process.disk;
             ModelDisk diskBeforeAppend = entries.isEmpty() ? receiverDisk : receiverDisk.copySyncedData();
-            boolean isAppended = receiver.appendEntries(term, previous, entries);
-            int retryIndex = (int) Math.max(0, Math.min(receiverDisk.entries.size(), previous.index() - 8));
+            boolean isAppended = receiver.appendEntries(address, term, previous, entries);
+            if (isAppended && !receiver.process.gate.permitsAcknowledgment(term)) {
+                return;
+            }
+            int receivedIndex = receiverDisk.entries.size();
+            int retryIndex = Math.max(0, Math.min(receivedIndex, previousIndex - 8));
             receiver.sendResponse(raft, term, () -> {
+                isAnswered.set(true);
                 peer.responseMillis = network.getMillis();
                 if (isAppended) {
+                    progress.recordAcknowledgment(follower, request, receivedIndex, getNanos());
+                    peer.matchedIndex = Math.max(peer.matchedIndex, lastIndex);
                     peer.acknowledgedIndex = Math.max(peer.acknowledgedIndex, lastIndex);
                     advanceCommitIndex();
                 } else {
                     peer.sentIndex = Math.min(peer.sentIndex, retryIndex);
+                    peer.matchedIndex = Math.min(peer.matchedIndex, retryIndex);
                 }
             });
             if (isAppended && !entries.isEmpty()) {
@@ -211,18 +247,39 @@ final class ModelLeader {
 
     private Set<NodeAddress> listFollowers() {
         Set<NodeAddress> followers = new LinkedHashSet<>(raft.getMembership().listMembers());
-        followers.addAll(nextReplicas);
+        followers.addAll(learners);
         followers.remove(address);
         return followers;
     }
 
-    private boolean isLive(Node node) {
+    @Override
+    public boolean isLive(Node node) {
         return getPeer(node.address()).heartbeatMillis > network.getMillis() - LIVENESS_MILLIS;
     }
 
-    private boolean isSilent(Node node) {
-        long contactMillis = Math.max(startMillis, getPeer(node.address()).heartbeatMillis);
-        return network.getMillis() - contactMillis >= LogMembership.SILENCE_MILLIS && !isReplicating(node.address());
+    /** Release 0.5.0 adds a replica that answers and lacks fewer than 1,000 entries. */
+    @Override
+    public boolean hasCopiedLog(Node node) {
+        return raft.process.isPreviousRelease
+                ? getPeer(node.address()).acknowledgedIndex > 0 && isReplicating(node.address())
+                : progress.hasCopiedLog(node.address(), getNanos());
+    }
+
+    @Override
+    public long getSilenceMillis(Node node) {
+        return isReplicating(node.address())
+                ? 0
+                : network.getMillis() - Math.max(startMillis, getPeer(node.address()).heartbeatMillis);
+    }
+
+    @Override
+    public boolean mayBePaused(Node node) {
+        return !raft.process.isPreviousRelease
+                && cluster.findProcess(node.address()).isPresent();
+    }
+
+    private long getNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(network.getMillis());
     }
 
     private boolean isReplicating(NodeAddress node) {

@@ -1,7 +1,11 @@
 package dev.tidemark.commit.control.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.commit.control.simulation.SimulatedNetwork.Kind;
 import dev.tidemark.commit.control.simulation.SimulatedNetwork.Message;
+import dev.tidemark.log.LeaderClaim;
+import dev.tidemark.log.LeaderRelay;
 import dev.tidemark.log.rejoin.LocalReplica;
 import dev.tidemark.log.rejoin.RejoinGate;
 import dev.tidemark.log.rejoin.ReplicaReport;
@@ -11,7 +15,9 @@ import dev.tidemark.log.store.ReplicaState;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,22 +40,41 @@ final class ModelProcess implements Transport, LocalReplica {
 
     boolean isRunning = true;
 
-    private final Map<String, Function<?, ?>> handlersByName = new HashMap<>();
+    /** Whether it leads by the rules of release 0.5.0. */
+    final boolean isPreviousRelease;
+
+    private final Map<String, Handler<?, ?>> handlersByName = new HashMap<>();
+    /** What waits for a disk that hangs: Raft's requests, and the tasks of the gate's thread. */
+    private final List<Runnable> blockedRequests = new ArrayList<>();
+
+    private final List<Runnable> blockedTasks = new ArrayList<>();
+    private boolean isBlockingRequests;
+    private boolean isBlockingTasks;
+
+    /** A relay calls with other codecs than the handler's, so all messages are encoded. */
+    private record Handler<Q, R>(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> function) {
+        CompletableFuture<byte[]> handleRequest(byte[] request) {
+            return function.apply(endpoint.requestCodec().decode(request)).thenApply(endpoint.responseCodec()::encode);
+        }
+    }
 
     ModelProcess(SimulatedLog cluster, ModelDisk disk) {
         this.cluster = cluster;
         this.disk = disk;
+        isPreviousRelease = !cluster.hasReachedV06 && cluster.network.random.nextBoolean();
         gate = new RejoinGate(
                 this,
                 this,
                 cluster.founders,
                 cluster.listSeeds(),
-                task -> scheduleAction(cluster.network.random.nextInt(3), task),
+                task -> scheduleAction(cluster.network.random.nextInt(3), () -> runTask(task)),
                 () -> TimeUnit.MILLISECONDS.toNanos(cluster.network.getMillis()));
         gate.registerEndpoints();
         register(
                 VoteRestriction.COMMIT_BARRIER,
                 _ -> raft == null ? CompletableFuture.failedFuture(CALL_FAILURE) : raft.commitBarrier());
+        register(LeaderClaim.ENDPOINT, _ -> CompletableFuture.completedFuture(new LeaderClaim(0, findLeader())));
+        LeaderRelay.register(this, this::findLeader);
         EntryId committedBeforeStart = cluster.getLastCommittedId();
         long leaderTermBeforeStart = cluster.getLastLeaderTerm();
         gate.getAdmission().thenAccept(restriction -> {
@@ -67,12 +92,50 @@ final class ModelProcess implements Transport, LocalReplica {
         });
     }
 
-    /** The request reaches whichever process runs at {@code target} when it arrives. */
+    /** Blocks the disk of a replica that does not lead. Calls that need no disk are still answered. */
+    void hangDisk() {
+        cluster.recordEvent("hung disk");
+        isBlockingRequests = true;
+        isBlockingTasks = true;
+    }
+
+    /** Raft's requests run before the gate's tasks, so a fence is stored as late as possible. */
+    void resumeDisk() {
+        isBlockingRequests = false;
+        blockedRequests.forEach(request -> scheduleAction(0, request));
+        blockedRequests.clear();
+        scheduleAction(100, () -> {
+            isBlockingTasks = isBlockingRequests;
+            List<Runnable> tasks = List.copyOf(blockedTasks);
+            blockedTasks.clear();
+            tasks.forEach(this::runTask);
+        });
+    }
+
+    boolean isDiskHanging() {
+        return isBlockingRequests;
+    }
+
+    /** Runs an action of Raft, all of which may need the disk. */
+    void runRaftAction(Runnable action) {
+        if (isBlockingRequests) {
+            blockedRequests.add(action);
+        } else {
+            action.run();
+        }
+    }
+
     void sendRequest(NodeAddress target, Kind kind, Consumer<ModelProcess> handler) {
+        sendRequest(target, kind, false, handler);
+    }
+
+    /** The request reaches whichever process runs at {@code target} when it arrives. */
+    void sendRequest(NodeAddress target, Kind kind, boolean hasEntries, Consumer<ModelProcess> handler) {
         cluster.network.sendMessage(new Message(
                 getLocalAddress(),
                 target,
                 kind,
+                hasEntries,
                 () -> cluster.findProcess(target).ifPresent(handler)));
     }
 
@@ -88,19 +151,28 @@ final class ModelProcess implements Transport, LocalReplica {
     }
 
     @Override
-    @SuppressWarnings("unchecked")
     public <Q, R> CompletableFuture<R> call(
             NodeAddress target, Endpoint<Q, R> endpoint, Q request, long timeoutMillis) {
         CompletableFuture<R> result = new CompletableFuture<>();
         scheduleAction(timeoutMillis, () -> result.completeExceptionally(CALL_FAILURE));
+        if (endpoint.name().endsWith("InMemory")) {
+            cluster.recordEvent("fence in memory");
+            scheduleAction(
+                    0,
+                    () -> assertThat(cluster.hasReachedV06)
+                            .as("the version of %s", endpoint.name())
+                            .isTrue());
+        }
+        byte[] message = endpoint.requestCodec().encode(request);
         sendRequest(
                 target,
                 Kind.GATE,
-                peer -> ((Function<Q, CompletableFuture<R>>) peer.handlersByName.get(endpoint.name()))
-                        .apply(request)
+                peer -> peer.handlersByName
+                        .get(endpoint.name())
+                        .handleRequest(message)
                         .whenComplete((response, failure) -> peer.sendResponse(this, Kind.GATE, () -> {
                             if (failure == null) {
-                                result.complete(response);
+                                result.complete(endpoint.responseCodec().decode(response));
                             } else {
                                 result.completeExceptionally(failure);
                             }
@@ -110,7 +182,7 @@ final class ModelProcess implements Transport, LocalReplica {
 
     @Override
     public <Q, R> void register(Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> handler) {
-        handlersByName.put(endpoint.name(), handler);
+        handlersByName.put(endpoint.name(), new Handler<>(endpoint, handler));
     }
 
     @Override
@@ -121,7 +193,8 @@ final class ModelProcess implements Transport, LocalReplica {
                 disk.getMembership(disk.syncedCount, cluster.founders),
                 disk.getMembershipEntry(),
                 isLeading(),
-                gate.hasCaughtUp());
+                gate.hasCaughtUp(),
+                cluster.hasReachedV06);
     }
 
     boolean isLeading() {
@@ -151,6 +224,18 @@ final class ModelProcess implements Transport, LocalReplica {
 
     @Override
     public void deleteQuarantinedFiles() {}
+
+    private @Nullable NodeAddress findLeader() {
+        return raft == null ? null : raft.findFollowedLeader();
+    }
+
+    private void runTask(Runnable task) {
+        if (isBlockingTasks) {
+            blockedTasks.add(task);
+        } else {
+            task.run();
+        }
+    }
 
     private void runRound() {
         gate.runRound().whenComplete((needsRound, failure) -> {

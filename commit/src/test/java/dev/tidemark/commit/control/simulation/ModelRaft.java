@@ -2,6 +2,7 @@ package dev.tidemark.commit.control.simulation;
 
 import dev.tidemark.commit.control.simulation.ModelDisk.Entry;
 import dev.tidemark.commit.control.simulation.SimulatedNetwork.Kind;
+import dev.tidemark.log.raft.FollowerProgress;
 import dev.tidemark.log.rejoin.VoteRestriction;
 import dev.tidemark.log.store.EntryId;
 import dev.tidemark.log.store.Membership;
@@ -34,6 +35,8 @@ final class ModelRaft {
     private final ModelDisk disk;
     private final NodeAddress address;
     private long leaderContactMillis = -ELECTION_TIMEOUT_MILLIS;
+    private @Nullable NodeAddress followedLeader;
+    private long resignationEndMillis;
     /** The pre-votes for the next term. */
     private final Set<NodeAddress> preVoters = new LinkedHashSet<>();
     /** The votes in the current term, or none if this replica is no candidate. */
@@ -84,10 +87,26 @@ final class ModelRaft {
         preVoters.clear();
     }
 
+    /** The longest log would win again, so the replica starts no election for a while. */
+    void resignLeadership() {
+        cluster.recordEvent("resignation");
+        stepDown();
+        resignationEndMillis = cluster.network.getMillis() + FollowerProgress.RESIGNATION_PERIOD.toMillis();
+    }
+
+    @Nullable
+    NodeAddress findFollowedLeader() {
+        return leader == null && (hasValidLeader() || process.isDiskHanging()) ? followedLeader : null;
+    }
+
     void sendRequest(NodeAddress target, Kind kind, Consumer<ModelRaft> handler) {
-        process.sendRequest(target, kind, peer -> {
+        sendRequest(target, kind, false, handler);
+    }
+
+    void sendRequest(NodeAddress target, Kind kind, boolean hasEntries, Consumer<ModelRaft> handler) {
+        process.sendRequest(target, kind, hasEntries, peer -> {
             if (peer.raft != null) {
-                handler.accept(peer.raft);
+                peer.runRaftAction(() -> handler.accept(peer.raft));
             }
         });
     }
@@ -95,22 +114,26 @@ final class ModelRaft {
     /** {@code handler} runs only if the caller is still in {@code callerTerm}, after it has seen the local term. */
     void sendResponse(ModelRaft caller, long callerTerm, Runnable handler) {
         long localTerm = getTerm();
-        process.sendResponse(caller.process, Kind.RAFT_RESPONSE, () -> {
-            caller.observeTerm(localTerm);
-            if (caller.getTerm() == callerTerm) {
-                handler.run();
-            }
-        });
+        process.sendResponse(
+                caller.process,
+                Kind.RAFT_RESPONSE,
+                () -> caller.process.runRaftAction(() -> {
+                    caller.observeTerm(localTerm);
+                    if (caller.getTerm() == callerTerm) {
+                        handler.run();
+                    }
+                }));
     }
 
     /** Returns whether the entries continue the local log, which then has them on its disk. */
-    boolean appendEntries(long term, EntryId previous, List<Entry> entries) {
+    boolean appendEntries(NodeAddress sender, long term, EntryId previous, List<Entry> entries) {
         if (term < getTerm()) {
             return false;
         }
         observeTerm(term);
         stepDown();
         leaderContactMillis = cluster.network.getMillis();
+        followedLeader = sender;
         if (previous.index() > disk.entries.size()
                 || !disk.getId((int) previous.index()).equals(previous)) {
             return false;
@@ -213,6 +236,8 @@ final class ModelRaft {
 
     private boolean mayCampaign() {
         return leader == null
+                && !process.isDiskHanging()
+                && cluster.network.getMillis() >= resignationEndMillis
                 && getMembership().listMembers().contains(address)
                 && process.gate.permitsVoteFor(disk.getLastId());
     }

@@ -34,6 +34,7 @@ final class RandomFaults {
         random = network.random;
         toleratesTwoDisks = cluster.founders.size() == 5 && random.nextBoolean();
         cluster.hasSeeds = random.nextBoolean();
+        cluster.hasReachedV06 = random.nextInt(4) > 0;
     }
 
     void injectFaults(int faultCount) {
@@ -53,6 +54,7 @@ final class RandomFaults {
         cluster.promiseListener = (_, _) -> {};
         network.delayProbability = 0;
         network.removeFilters();
+        cluster.processes.values().forEach(ModelProcess::resumeDisk);
         startCrashedProcesses(1);
     }
 
@@ -71,7 +73,7 @@ final class RandomFaults {
                 : pickNode();
         NodeAddress other = pickNode();
         Kind kind = pickElement(List.of(Kind.values()));
-        switch (random.nextInt(14)) {
+        switch (random.nextInt(16)) {
             case 0 -> cluster.crashProcess(node);
             case 1, 2 -> cluster.startProcess(drawDisk(node));
             case 3, 4 -> startCrashedProcesses(0.8);
@@ -86,6 +88,10 @@ final class RandomFaults {
             case 9 -> interceptMessages(message -> message.kind() == kind && message.involves(node));
             case 10 -> cluster.findLeader().ifPresent(leader -> leader.raft.leader.transferLeadership(other));
             case 11 -> changeLogNodes();
+            case 12 ->
+                interceptMessages(
+                        message -> message.hasEntries() && message.source().equals(node));
+            case 13 -> cluster.findProcess(other).ifPresent(this::hangDisk);
             default -> forgetNextPromise();
         }
     }
@@ -105,6 +111,13 @@ final class RandomFaults {
         };
         if (random.nextBoolean()) {
             cluster.findLeader().ifPresent(leader -> cluster.restartProcess(leader.getLocalAddress()));
+        }
+    }
+
+    private void hangDisk(ModelProcess process) {
+        if (process.raft != null && process.raft.leader == null) {
+            process.hangDisk();
+            network.scheduleAction(drawDurationMillis(), process::resumeDisk);
         }
     }
 

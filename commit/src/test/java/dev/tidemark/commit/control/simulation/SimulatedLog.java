@@ -39,6 +39,9 @@ final class SimulatedLog {
     /** Whether the seeds name all log nodes, as an operator sets them after adding one. */
     boolean hasSeeds;
 
+    /** Below that version, each process runs either release. */
+    boolean hasReachedV06 = true;
+
     boolean hasElectionTimers = true;
     boolean hasClients = true;
 

@@ -30,7 +30,11 @@ final class SimulatedNetwork {
         NODE_HEARTBEAT
     }
 
-    record Message(NodeAddress source, NodeAddress target, Kind kind, Runnable delivery) {
+    record Message(NodeAddress source, NodeAddress target, Kind kind, boolean hasEntries, Runnable delivery) {
+        Message(NodeAddress source, NodeAddress target, Kind kind, Runnable delivery) {
+            this(source, target, kind, false, delivery);
+        }
+
         boolean involves(NodeAddress address) {
             return source.equals(address) || target.equals(address);
         }
