@@ -349,6 +349,10 @@ public final class ClusterController {
     /** Returns {@code topology} with the nodes, roles and zones that heartbeats have reported. */
     private Topology registerNodes(Topology topology) {
         Map<Integer, Node> nodes = new TreeMap<>(topology.nodes());
+        // Two nodes with one id are both answered until a topology has given it to one of them.
+        receipts.values()
+                .removeIf(receipt -> nodes.get(receipt.heartbeat().node().id()) instanceof Node known
+                        && !known.address().equals(receipt.heartbeat().node().address()));
         // A node's roles can only have grown, or its heartbeat was refused. A drained node stays drained.
         receipts.forEach((nodeId, receipt) -> nodes.merge(
                 nodeId,

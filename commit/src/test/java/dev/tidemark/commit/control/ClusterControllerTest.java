@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -204,6 +205,24 @@ class ClusterControllerTest {
         cluster.runFor(ofSeconds(1));
         assertThat(cluster.lastResponse.stallReason()).isEqualTo(cluster.findStallReason());
         assertThat(cluster.lastResponse.silenceMillisByNodeId()).isEqualTo(Map.of(4, 4_000L));
+    }
+
+    /** The heartbeat arrives while the topology that gives its id to another address is being committed. */
+    @Test
+    void keepsTheAddressOfANodeWhoseIdAnotherHasReportedTooEarly() {
+        SimulatedController cluster = startCluster(3, 3);
+        SimulatedController.FakeNode duplicate = cluster.addNode(Set.of(Role.GATEWAY));
+        cluster.runFor(Duration.ofMillis(ClusterController.TICK_MILLIS));
+        duplicate.running = false;
+        Topology topology = cluster.getState().topology();
+        Topology.Node winner = new Topology.Node(4, new NodeAddress("other", 4), Set.of(Role.GATEWAY));
+        Map<Integer, Topology.Node> nodes = new TreeMap<>(topology.nodes());
+        nodes.put(4, winner);
+        cluster.proposeRecord(
+                new ControlRecord.TopologyChanged(new Topology(topology.version() + 1, nodes, topology.replicas())));
+
+        cluster.runFor(ofSeconds(1));
+        assertThat(cluster.getState().topology().getNode(4)).isEqualTo(winner);
     }
 
     @Test
