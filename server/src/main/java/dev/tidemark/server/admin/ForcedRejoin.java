@@ -97,10 +97,10 @@ final class ForcedRejoin {
         List<NodeAddress> silent = new ArrayList<>(addresses);
         silent.removeAll(nodes.keySet());
         return "the log still commits nothing, although the override is in effect"
-                + addresses.stream()
-                        .filter(nodes::containsKey)
-                        .map(address ->
-                                "\n%s: %s".formatted(address, nodes.get(address).detail()))
+                + nodes.entrySet().stream()
+                        .map(node -> "\n%s: %s"
+                                .formatted(node.getKey(), node.getValue().detail()))
+                        .sorted()
                         .collect(Collectors.joining())
                 + (silent.isEmpty()
                         ? "\nstop each log replica whose disk or network fails, and run this command again"
