@@ -118,20 +118,23 @@ public final class SessionActivity {
         connection.addCloseListener(this::scheduleDisconnectTick);
     }
 
-    /** Cancels the statement of a client that has disconnected, unless it is a write that can still commit. */
+    /**
+     * Ends the session of a client that has disconnected, unless its statement is a write that can still commit. Cancelling only the statement
+     * would not do, because later input may depend on it, as on a lock that it takes.
+     */
     public void cancelIfAbandoned() {
         if (connection.isDisconnected()
                 && (runsQuery
                         || isWaitingForLock()
                         || phase == Phase.SENDING
                         || connection.getReceivedBytes() == uncommittedInputBytes)) {
-            cancellation.cancel(CLIENT_DISCONNECTED);
+            terminate(CLIENT_DISCONNECTED);
         }
     }
 
     /**
-     * Ends the session of a disconnected client once a write outlasts its grace period. Cancelling that write would not do, because later
-     * input may depend on it. A commit request that has been sent takes effect wholly or not at all, as after any cancellation.
+     * Ends the session of a disconnected client once a write outlasts its grace period. A commit request that has been sent
+     * takes effect wholly or not at all, as after any cancellation.
      */
     private void terminateAbandonedWrite() {
         if (remainingTickCount.getAndUpdate(count -> Math.max(0, count - 1)) == 1) {

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.gateway.WireClient;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes end with their clients. {@code pg_sleep} stands for a catch-up that does not end. */
 class AbandonedWriteTest extends SingleNodeFixture {
@@ -44,6 +47,27 @@ class AbandonedWriteTest extends SingleNodeFixture {
         waitForCount("SELECT count(*) FROM tidemark.sessions", 1);
         assertThat(executeForOutcome(connection, "CREATE TABLE results (id int)"))
                 .isEqualTo(SUCCESS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT pg_advisory_lock(1)",
+                "UPDATE docks SET id = 2 WHERE id = (SELECT id FROM docks FOR UPDATE)"
+            })
+    void nothingRunsAfterALockWaitThatADisconnectHasEnded(String waiter) throws SQLException {
+        executeAll(connection, "CREATE TABLE results (id int)", "CREATE TABLE docks AS SELECT 1 AS id");
+        try (Connection holder = cluster.connect()) {
+            executeAll(holder, "BEGIN", "SELECT pg_advisory_xact_lock(1)", "SELECT FROM docks FOR UPDATE");
+            try (WireClient client = sendQuery(waiter)) {
+                client.addMessage('Q', "INSERT INTO results VALUES (1)").send();
+                waitForCount("SELECT count(*) FROM tidemark.statements WHERE statement = '" + waiter + "'", 1);
+            }
+
+            waitForCount("SELECT count(*) FROM tidemark.sessions", 2);
+            assertThat(readLong(connection, "SELECT count(*) FROM results")).isZero();
+        }
+        executeAll(connection, "DROP TABLE docks");
     }
 
     private WireClient sendQuery(String sql) {
