@@ -109,11 +109,14 @@ final class LayerSummary {
         return new Sums(result, timestamp, reservedBytes);
     }
 
-    /** Replaces the sums by {@code result}, unless that is null or a change of the layers has made it invalid. */
+    /**
+     * Replaces the sums by {@code result}, unless a change of the layers has made it invalid. Null discards them, because a build would stay
+     * due, and no layer above their boundary would be merged.
+     */
     void finishBuild(List<Layer> allLayers, @Nullable Sums result) {
         if (result != null && buildLayerCount == INVALID) {
             directory.releaseHeap(result.reservedBytes());
-        } else if (result != null) {
+        } else {
             releaseSums();
             sums = result;
             summedLayerCount = buildLayerCount;

@@ -135,6 +135,25 @@ class GroupSumsTest {
         assertThat(sumGroups(Bytes.EMPTY, timestamp)).isEqualTo(sumChanges(Bytes.EMPTY, timestamp));
     }
 
+    @Test
+    void layersAreMergedWhileBuildsOfTheSummaryLackHeap() {
+        Keyspace keyspace = partitions.getFirst();
+        for (int round = 0; round < 100; round++) {
+            commitDelta(keyspace, Row.of(1L, 0L, 1L, 1L));
+            // Under frequent reads, a build is due whenever the worker plans a task.
+            for (int taskCount = 0; taskCount < 2; taskCount++) {
+                for (int count = 0; count < 10; count++) {
+                    keyspace.selectScannedLayers(timestamp, null);
+                }
+                Stream.ofNullable(keyspace.planCompaction(Horizon.INITIAL)).forEach(Keyspace.Compaction::run);
+            }
+            maxHeapBytes = 0;
+        }
+
+        assertThat(keyspace.getLayers()).hasSizeLessThan(16);
+        assertThat(sumGroups(Bytes.EMPTY, timestamp)).isEqualTo(sumChanges(Bytes.EMPTY, timestamp));
+    }
+
     @ParameterizedTest
     @CsvSource({"21, 1000, 20, true", "20, 1000, 20, false", "21, 100, 20, false", "21, 1000, 19, false"})
     void readPastALimitIsDeclined(int maxVisitCount, int maxBytes, int maxSortedKeyCount, boolean isAnswered) {
