@@ -120,6 +120,7 @@ public final class Worker implements ReplicaLookup, AutoCloseable {
                 options.memoryBytes(),
                 options.statementMemory(),
                 pools.getScanThrottle(),
+                pools.getWriteThrottle(),
                 meters);
         checkpointServer = new CheckpointServer(directory.resolve("leases"), this, transport);
     }

@@ -65,6 +65,7 @@ public final class BackgroundPools implements AutoCloseable {
     final BackgroundThrottle throttle;
     final BulkThrottle buildThrottle;
     private final BulkThrottle scanThrottle;
+    private final BulkThrottle writeThrottle;
     final MemoryPool statementMemory;
     private final DiskSpace diskSpace;
     private final long memoryBytes;
@@ -101,6 +102,7 @@ public final class BackgroundPools implements AutoCloseable {
         this.throttle = new BackgroundThrottle(processorCount);
         this.buildThrottle = new BulkThrottle(processorCount, System.nanoTime());
         this.scanThrottle = new BulkThrottle(processorCount, System.nanoTime());
+        this.writeThrottle = new BulkThrottle(processorCount, System.nanoTime());
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
         this.chunkMemory = new Semaphore(chunkMemoryBytes);
@@ -115,9 +117,14 @@ public final class BackgroundPools implements AutoCloseable {
         return diskSpace;
     }
 
-    /** Returns the limit of long scans, and of the large sorts that those of writes cause. */
+    /** Returns the limit of the long scans of queries. */
     public BulkThrottle getScanThrottle() {
         return scanThrottle;
+    }
+
+    /** Returns the limit of the long scans of writes, and of the large sorts that they cause. */
+    public BulkThrottle getWriteThrottle() {
+        return writeThrottle;
     }
 
     /** Returns the threads that apply a large entry to several replicas at once. */
@@ -174,8 +181,9 @@ public final class BackgroundPools implements AutoCloseable {
         hasForegroundLoad = isPresent;
         throttle.updateLimit(isPresent, backlogLevel);
         double utilization = isPresent ? OPERATING_SYSTEM.getCpuLoad() : 0;
-        scanThrottle.updateLimit(isPresent, utilization, System.nanoTime());
-        buildThrottle.updateLimit(isPresent, utilization, System.nanoTime());
+        for (BulkThrottle bulkThrottle : List.of(scanThrottle, writeThrottle, buildThrottle)) {
+            bulkThrottle.updateLimit(isPresent, utilization, System.nanoTime());
+        }
         // The apply thread would block once the queued sorts have reserved all of their memory.
         largeSorts.setLimited(isPresent && chunkMemory.availablePermits() > chunkMemoryBytes / 2);
     }

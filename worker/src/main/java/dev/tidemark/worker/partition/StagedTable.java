@@ -260,7 +260,7 @@ final class StagedTable {
         // A paused sort would delay the commit, and with it the frontier. The scan that produces the references pauses
         // instead.
         CompletableFuture<DeltaBatch> batch = tasks.submitTask(
-                pool, () -> isCharged ? tasks.pools().getScanThrottle().callCharged(sort::get) : sort.get());
+                pool, () -> isCharged ? tasks.pools().getWriteThrottle().callCharged(sort::get) : sort.get());
         batch.whenComplete((_, _) -> {
             releaseMemory.run();
             tasks.pools().addQueuedChunkBytes(-batchBytes);

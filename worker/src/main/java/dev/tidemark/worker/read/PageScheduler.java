@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
  * <ul>
  *   <li>A statement is <em>short</em> until it has used {@link #MAX_SHORT_STATEMENT_NANOS} on this worker. Its pages run on the priority threads.
  *   <li>After that, its {@link Kind#PRIORITY} pages get every second turn on those threads.
- *   <li>Its other pages run on the bulk threads, within the limit of a throttle.
+ *   <li>Its other pages run on bulk threads, within the limit of a throttle. Writes have their own of both, because their sorts are charged too.
  * </ul>
  */
 final class PageScheduler implements AutoCloseable {
@@ -36,13 +36,12 @@ final class PageScheduler implements AutoCloseable {
     private static final int MAX_QUEUED_TASK_COUNT = 4096;
     private static final int MAX_STATEMENT_COUNT = 2 * MAX_QUEUED_TASK_COUNT;
 
-    private final Throttle throttle;
     private final LongSupplier cpuClock;
     private final ExecutorService priorityThreads;
-    private final ExecutorService bulkThreads;
+    private final BulkPool scans;
+    private final BulkPool writeScans;
     private final FairQueue<Task> shortTasks = new FairQueue<>();
     private final FairQueue<Task> longTasks = new FairQueue<>();
-    private final FairQueue<Task> bulkTasks = new FairQueue<>();
 
     /** The CPU time of the statements, from the least to the most recently served. */
     private final SequencedMap<Long, Long> cpuNanosByKey = new LinkedHashMap<>();
@@ -59,12 +58,18 @@ final class PageScheduler implements AutoCloseable {
 
     private record Task(Kind kind, long statementKey, long queuedNanos, Runnable action) {}
 
+    private record BulkPool(ExecutorService threads, Throttle throttle, FairQueue<Task> tasks) {
+        BulkPool(String namePrefix, int threadCount, Throttle throttle) {
+            this(createPool(BulkThreads.createFactory(namePrefix), threadCount), throttle, new FairQueue<>());
+        }
+    }
+
     /** {@code cpuClock} returns the CPU time of the calling thread in nanoseconds. */
-    PageScheduler(int threadCount, Throttle throttle, LongSupplier cpuClock) {
-        this.throttle = throttle;
+    PageScheduler(int threadCount, Throttle scanThrottle, Throttle writeThrottle, LongSupplier cpuClock) {
         this.cpuClock = cpuClock;
         priorityThreads = createPool(BulkThreads.createPriorityFactory("worker-page-"), threadCount);
-        bulkThreads = createPool(BulkThreads.createFactory("worker-scan-"), threadCount);
+        scans = new BulkPool("worker-scan-", threadCount, scanThrottle);
+        writeScans = new BulkPool("worker-write-scan-", threadCount, writeThrottle);
     }
 
     /** Returns a pool that throws {@link RejectedExecutionException} while its queue is full. */
@@ -85,15 +90,17 @@ final class PageScheduler implements AutoCloseable {
     @Override
     public void close() {
         priorityThreads.close();
-        bulkThreads.close();
+        scans.threads().close();
+        writeScans.threads().close();
     }
 
     /** A pool only counts the tasks. It is called first, so that a task that it rejects is in no queue. */
     private synchronized void addTask(Task task) {
         boolean isShort = cpuNanosByKey.getOrDefault(task.statementKey(), 0L) < MAX_SHORT_STATEMENT_NANOS;
         if (task.kind() != Kind.PRIORITY && !isShort) {
-            bulkThreads.execute(this::runBulkTask);
-            bulkTasks.add(task.statementKey(), task);
+            BulkPool pool = task.kind() == Kind.WRITE_SCAN ? writeScans : scans;
+            pool.threads().execute(() -> runBulkTask(pool));
+            pool.tasks().add(task.statementKey(), task);
         } else {
             priorityThreads.execute(() -> runTask(takePriorityTask()));
             (isShort ? shortTasks : longTasks).add(task.statementKey(), task);
@@ -106,21 +113,21 @@ final class PageScheduler implements AutoCloseable {
         return Objects.requireNonNull((takesLongTask ? longTasks : shortTasks).poll());
     }
 
-    private synchronized Task takeBulkTask() {
-        return Objects.requireNonNull(bulkTasks.poll());
+    private synchronized Task takeBulkTask(BulkPool pool) {
+        return Objects.requireNonNull(pool.tasks().poll());
     }
 
     /** The thread pauses after the response, when it holds neither memory nor runs. */
-    private void runBulkTask() {
+    private void runBulkTask(BulkPool pool) {
         long startNanos = System.nanoTime();
-        Task task = takeBulkTask();
+        Task task = takeBulkTask(pool);
         long costNanos = runTask(task) / (task.kind() == Kind.WRITE_SCAN ? WRITE_COST_DIVISOR : 1);
-        throttle.pauseAfterSlice(startNanos, costNanos, this::isBulkTaskOverdue);
+        pool.throttle().pauseAfterSlice(startNanos, costNanos, () -> isBulkTaskOverdue(pool));
     }
 
-    private synchronized boolean isBulkTaskOverdue() {
-        return bulkThreads.isShutdown()
-                || (bulkTasks.peek() instanceof Task next
+    private synchronized boolean isBulkTaskOverdue(BulkPool pool) {
+        return pool.threads().isShutdown()
+                || (pool.tasks().peek() instanceof Task next
                         && System.nanoTime() - next.queuedNanos() > MAX_THROTTLED_WAIT_NANOS);
     }
 

@@ -93,6 +93,7 @@ public final class ReadService implements AutoCloseable {
             long memoryBytes,
             MemoryPool statementMemory,
             Throttle scanThrottle,
+            Throttle writeThrottle,
             MeterRegistry meters) {
         this(
                 replicas,
@@ -101,6 +102,7 @@ public final class ReadService implements AutoCloseable {
                 memoryBytes,
                 statementMemory,
                 scanThrottle,
+                writeThrottle,
                 meters,
                 PageFaultMonitor::readProcessFaultCount);
     }
@@ -112,6 +114,7 @@ public final class ReadService implements AutoCloseable {
             long memoryBytes,
             MemoryPool statementMemory,
             Throttle scanThrottle,
+            Throttle writeThrottle,
             MeterRegistry meters,
             LongSupplier faultCounter) {
         int threadCount = BackgroundPools.limitThreadCount(processorCount, memoryBytes);
@@ -123,7 +126,8 @@ public final class ReadService implements AutoCloseable {
         this.waiters = waiters;
         this.lookUpPool = PageScheduler.createPool(
                 Thread.ofPlatform().name("worker-look-up-", 0).daemon().factory(), Math.max(2, threadCount));
-        this.scheduler = new PageScheduler(Math.max(2, threadCount), scanThrottle, BulkThrottle::readThreadCpuNanos);
+        this.scheduler = new PageScheduler(
+                Math.max(2, threadCount), scanThrottle, writeThrottle, BulkThrottle::readThreadCpuNanos);
         this.validationPool =
                 PageScheduler.createPool(BulkThreads.createFactory("worker-validation-"), Math.max(2, threadCount));
         this.readCounter = meters.counter("tidemark.worker.reads");

@@ -13,14 +13,14 @@ public final class BulkThrottle extends Throttle {
     /** Above this, a thread that wakes up rarely finds a core whose hyperthreads are both idle. */
     private static final double TARGET_UTILIZATION = 0.6;
 
-    private static final double INITIAL_SHARE = 1.0 / 16;
-    private static final double MIN_PROCESSOR_LIMIT = 0.5;
+    private static final double INITIAL_SHARE = 1.0 / 8;
+    private static final double MIN_PROCESSOR_LIMIT = 1;
 
     // The guaranteed share doubles in this many updates at which it is used up, and halves in that many others.
     private static final double UPDATES_PER_DOUBLING = 450;
     private static final double UPDATES_PER_HALVING = 50;
 
-    private static final int MAX_DOUBLING_COUNT = 2;
+    private static final int MAX_DOUBLING_COUNT = 1;
 
     /** Several workers on one machine all react to the same utilization, and would overshoot together. */
     private static final int SMOOTHING_FACTOR = 4;

@@ -23,8 +23,9 @@ class PageSchedulerTest {
     private static final int NEGLIGIBLE_LEVEL = -24;
 
     private final BackgroundThrottle throttle = new BackgroundThrottle(8);
+    private final BackgroundThrottle writeThrottle = new BackgroundThrottle(8);
     private final ThreadLocal<Long> cpuNanos = ThreadLocal.withInitial(() -> 0L);
-    private final PageScheduler scheduler = new PageScheduler(1, throttle, cpuNanos::get);
+    private final PageScheduler scheduler = new PageScheduler(1, throttle, writeThrottle, cpuNanos::get);
     private final CompletableFuture<Boolean> release = new CompletableFuture<>();
     private final List<Long> servedKeys = new CopyOnWriteArrayList<>();
 
@@ -39,7 +40,7 @@ class PageSchedulerTest {
         makeStatementsLong(1, 2, BLOCKER_KEY);
         blockThread(Kind.SCAN);
         addPages(Kind.SCAN, 1, 4);
-        addPages(Kind.WRITE_SCAN, 2, 2);
+        addPages(Kind.SCAN, 2, 2);
 
         assertThat(runPages(6)).containsExactly(1L, 2L, 1L, 2L, 1L, 1L);
     }
@@ -77,6 +78,17 @@ class PageSchedulerTest {
 
         await().until(() -> LockSupport.getBlocker(bulkThread) == throttle);
         assertThat(runPage(Kind.SCAN, 1, 0)).isSameAs(bulkThread);
+    }
+
+    @Test
+    void scansOfQueriesAndOfWritesShareNeitherThreadsNorThrottle() {
+        writeThrottle.updateLimit(true, NEGLIGIBLE_LEVEL);
+        makeStatementsLong(1, 2);
+
+        Thread writeThread = runPage(Kind.WRITE_SCAN, 1, PageScheduler.MAX_SHORT_STATEMENT_NANOS);
+
+        await().until(() -> LockSupport.getBlocker(writeThread) == writeThrottle);
+        assertThat(runPage(Kind.SCAN, 2, 0)).isNotSameAs(writeThread);
     }
 
     @Test

@@ -64,6 +64,7 @@ class ReadServiceTest {
                 64 << 20,
                 new MemoryPool(256 << 20),
                 new BulkThrottle(1, System.nanoTime()),
+                new BulkThrottle(1, System.nanoTime()),
                 new SimpleMeterRegistry(),
                 faultCount::get);
     }

@@ -25,7 +25,7 @@ class BulkThrottleTest {
 
     /** With an {@code overcommitFactor}, several workers on one machine count the same processors as their own. */
     @ParameterizedTest
-    @CsvSource({"0.1, 1, 4", "0.4, 1, 1.6", "0.4, 2, 0.8", "0.9, 1, 0.5"})
+    @CsvSource({"0.1, 1, 4", "0.4, 1, 1.6", "0.2, 2, 1.6", "0.9, 1, 1"})
     void limitSettlesAtTheSpareProcessorsOrTheGuaranteedShare(
             double foregroundUtilization, int overcommitFactor, double expectedLimit) {
         updateLimit(foregroundUtilization);
