@@ -6,6 +6,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
+import dev.tidemark.sql.binder.BoundWrite;
 import dev.tidemark.sql.binder.RelationNames;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
@@ -249,10 +250,10 @@ public final class DdlPlanner {
 
     /** The plan runs once, so it gets the rewrites of an INSERT. It has no row counts, because each repetition of the step must plan the same write. */
     private static StatementPlan.Write planFill(BindContext context, Definition.CreateTableAs create) {
-        return new Binder(context)
+        BoundWrite write = new Binder(context)
                 .bindWrite(new DataStatement.Insert(
-                        DataStatement.Target.of(create.name()), List.of(), false, create.query(), null, null))
-                .createPlan(new Optimizer(context.getPlanning(), Statistics.create(Map.of(), 0), false));
+                        DataStatement.Target.of(create.name()), List.of(), false, create.query(), null, null));
+        return write.createPlan(new Optimizer(context.getPlanning(), Statistics.create(Map.of(), 0), write.tableId()));
     }
 
     private DdlStep.Result truncateAndRestart(Catalog catalog, DataStatement.Truncate truncate) {

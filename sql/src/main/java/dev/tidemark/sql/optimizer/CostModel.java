@@ -51,9 +51,18 @@ final class CostModel {
     /** The range of each left row is a request of its own, which costs as much as reading this many rows by key. */
     private static final int MIN_RANGED_GROUP_SIZE = 256;
 
+    /** A write catches up on all changes of the rows that a full scan selects. It pays this much for each such row. */
+    private static final double CATCH_UP_COST = 1;
+
+    /** The same for its target, which is the table that others are most likely to write too. */
+    private static final double TARGET_CATCH_UP_COST = 32;
+
     private static final double MAX_ROW_COUNT = 1e100;
 
     private final Statistics statistics;
+
+    /** Null unless the plan is that of a write. */
+    private final @Nullable Integer targetTableId;
 
     /** By column id, the number of first rows in the order of that column that an operator above its scan needs. */
     private final Map<Integer, Double> rowGoals = new HashMap<>();
@@ -61,7 +70,12 @@ final class CostModel {
     private final BitSet descendingIds = new BitSet();
 
     CostModel(Statistics statistics) {
+        this(statistics, null);
+    }
+
+    CostModel(Statistics statistics, @Nullable Integer targetTableId) {
         this.statistics = statistics;
+        this.targetTableId = targetTableId;
     }
 
     static CostModel createDisabled() {
@@ -127,7 +141,10 @@ final class CostModel {
         return switch (relation) {
             case Relation.Values values -> new Estimate(values.rows().size(), 0);
             case Relation.Input _, Relation.SystemScan _ -> new Estimate(UNKNOWN_ROW_COUNT, 0);
-            case Relation.Scan scan -> new Estimate(estimateTableRows(scan.table()), estimateTableRows(scan.table()));
+            case Relation.Scan scan -> {
+                double rowCount = estimateTableRows(scan.table());
+                yield new Estimate(rowCount, rowCount + estimateCatchUpCost(scan, rowCount));
+            }
             case Relation.Filter filter -> estimateFilter(filter);
             case Relation.Extend extend -> estimate(extend.input());
             case Relation.Ordinal ordinal -> estimate(ordinal.input());
@@ -171,7 +188,9 @@ final class CostModel {
             List<Read> reads = new AccessPathSelector(scan, this).selectReads(filter.predicates());
             double rowCount = AccessPathSelector.sumRowCounts(reads);
             if (statistics.hasCounts() && scan.table().kind() == TableKind.BASE) {
-                return new Estimate(reads.stream().mapToDouble(Read::matchCount).sum(), rowCount);
+                double matchCount = reads.stream().mapToDouble(Read::matchCount).sum();
+                boolean isFullScan = reads.stream().anyMatch(read -> read.path() instanceof AccessPath.Full);
+                return new Estimate(matchCount, rowCount + (isFullScan ? estimateCatchUpCost(scan, matchCount) : 0));
             }
             if (rowCount < estimateTableRows(scan.table())) {
                 return new Estimate(rowCount, rowCount);
@@ -180,6 +199,12 @@ final class CostModel {
         boolean hasEquality =
                 Restriction.deriveAll(filter.predicates()).stream().anyMatch(KeyMatcher::isEquality);
         return scaleRows(estimate(filter.input()), hasEquality ? EQUALITY_SELECTIVITY : FILTER_SELECTIVITY);
+    }
+
+    private double estimateCatchUpCost(Relation.Scan scan, double selectedRowCount) {
+        return targetTableId == null || !statistics.hasCounts()
+                ? 0
+                : selectedRowCount * (scan.table().id() == targetTableId ? TARGET_CATCH_UP_COST : CATCH_UP_COST);
     }
 
     /** The right input is looked up by the keys of the left one if that is cheaper than computing all of it. */

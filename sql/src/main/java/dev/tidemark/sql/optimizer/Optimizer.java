@@ -41,15 +41,15 @@ public final class Optimizer {
 
     /** Creates an optimizer for a plan that is stored or runs indefinitely. */
     public Optimizer(PlanningContext context) {
-        this(context, Statistics.createDisabled(), false);
+        this(context, Statistics.createDisabled(), null);
     }
 
-    /** {@code isQuery} tells whether the plan is normally evaluated once, and not caught up. */
-    public Optimizer(PlanningContext context, Statistics statistics, boolean isQuery) {
+    /** {@code targetTableId} is the table of a write, or null for a query, which is normally evaluated once, and not caught up. */
+    public Optimizer(PlanningContext context, Statistics statistics, @Nullable Integer targetTableId) {
         this.context = context;
         this.statistics = statistics;
-        this.costs = new CostModel(statistics);
-        this.groupLimits = new GroupLimits(context, statistics, isQuery);
+        this.costs = new CostModel(statistics, targetTableId);
+        this.groupLimits = new GroupLimits(context, statistics, targetTableId == null && statistics.isEnabled());
     }
 
     /** Plans {@code plan} anew, for the indexes and columns of {@code catalog}. */

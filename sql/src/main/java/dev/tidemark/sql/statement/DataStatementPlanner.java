@@ -304,7 +304,7 @@ final class DataStatementPlanner {
         List<Expression> outputs = new ArrayList<>(query.outputs());
         List<SortKey> order = addSortKeys(query.order(), outputs);
         return new StatementPlan.Query(
-                createPlan(new Optimizer(context.getPlanning(), statistics, true), query.relation(), outputs),
+                createPlan(new Optimizer(context.getPlanning(), statistics, null), query.relation(), outputs),
                 order,
                 query.outputs().size());
     }
@@ -333,7 +333,7 @@ final class DataStatementPlanner {
             Expression partIndex =
                     new Expression.Constant(index < parts.size() ? Long.valueOf(index) : null, SqlType.INT4);
             inputs.add(createPlan(
-                    new Optimizer(context.getPlanning(), statistics, false),
+                    new Optimizer(context.getPlanning(), statistics, write.tableId()),
                     write.relation(),
                     Relations.concat(write.outputs(), List.of(partIndex))));
         }
@@ -363,7 +363,10 @@ final class DataStatementPlanner {
         columns = write.returning();
         planLocks(write.relation());
         return new StatementPlan.Write(
-                createPlan(new Optimizer(context.getPlanning(), statistics, false), write.relation(), write.outputs()),
+                createPlan(
+                        new Optimizer(context.getPlanning(), statistics, write.tableId()),
+                        write.relation(),
+                        write.outputs()),
                 write.tableId(),
                 write.listReturningTypes(),
                 write.returningOrder());

@@ -2,6 +2,7 @@ package dev.tidemark.sql.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.plan.AccessPath;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +99,35 @@ class StatisticsTest {
                 });
 
         assertThat(plan).contains(hasEarlyMatch ? "using by_customer" : "using by_status");
+    }
+
+    /** A write catches up on all changes of a table that it scans. */
+    @ParameterizedTest
+    @CsvSource({
+        "h.id, 4096, true",
+        "h.id, 65536, true",
+        "h.id, 262144, true",
+        "h.id, 16777216, false",
+        "length(h.reason), 65536, true",
+        "length(h.reason), 1048576, true"
+    })
+    void writeLooksItsTargetUpUnlessTheJoinedTableIsFarLarger(
+            String joinedKey, long joinedRowCount, boolean isLookedUp) {
+        int targetId = Iterables.find(
+                        catalog.tables().values(), table -> table.name().equals("shipments"))
+                .id();
+        String plan = explain(
+                "UPDATE shipments s SET status = h.reason FROM holds h WHERE s.id = " + joinedKey,
+                probe ->
+                        probe instanceof Probe.RowCount count && count.tableId() == targetId ? 65_536 : joinedRowCount);
+
+        assertThat(plan.contains("Join lookup on shipments")).as(plan).isEqualTo(isLookedUp);
+    }
+
+    @Test
+    void writeScansATargetThatHasNoIndexOnTheJoinKey() {
+        assertThat(explain("UPDATE shipments s SET status = h.reason FROM holds h WHERE h.id = s.dock", _ -> 65_536))
+                .contains("Join lookup on holds");
     }
 
     private String explain(String text, ToLongFunction<Probe> prober) {
