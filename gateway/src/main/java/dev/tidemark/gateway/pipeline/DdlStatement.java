@@ -38,13 +38,15 @@ public record DdlStatement(
      * @param catalog is {@linkplain Catalog#isPrivate private}, or null if nothing changes
      * @param newTables those that need a {@linkplain DraftTables draft}
      * @param nextId the first id that the statement leaves unused
+     * @param violationCounts those of the last step, each of which stands for one of the last {@code writes}
      */
     record Effect(
             @Nullable Catalog catalog,
             List<ExecutablePlan> writes,
             List<SqlError> notices,
             List<TableDefinition> newTables,
-            int nextId) {}
+            int nextId,
+            List<DdlStep.ViolationCount> violationCounts) {}
 
     /** Applies the steps to {@code original}. New objects get their ids from {@code firstId} on. */
     Effect applySteps(Catalog original, int firstId) {
@@ -52,6 +54,7 @@ public record DdlStatement(
         boolean hasChanged = false;
         Catalog writeCatalog = null;
         List<StatementPlan.Write> writes = new ArrayList<>();
+        List<DdlStep.ViolationCount> violationCounts = List.of();
         List<SqlError> notices = new ArrayList<>();
         for (DdlStep step : plan.steps()) {
             DdlStep.Result result = step.apply(catalog, context);
@@ -63,9 +66,10 @@ public record DdlStatement(
             hasChanged = true;
             writes.addAll(result.writes());
             writeCatalog = result.writeCatalog();
+            violationCounts = result.violationCounts();
         }
         if (!hasChanged) {
-            return new Effect(null, List.of(), notices, List.of(), firstId);
+            return new Effect(null, List.of(), notices, List.of(), firstId, List.of());
         }
         Catalog changed = catalog.withRetiredNames(original.retiredNames()).toPrivate();
         Catalog planned = writeCatalog == null ? changed : writeCatalog.toPrivate();
@@ -78,7 +82,8 @@ public record DdlStatement(
                         .toList(),
                 notices,
                 DraftTables.listNewTables(original, changed),
-                changed.nextId());
+                changed.nextId(),
+                violationCounts);
     }
 
     /** Returns this statement for its parts beyond {@link DdlPlan#maxWriteCount}. Their own digest lets a resubmission count them. */

@@ -14,6 +14,7 @@ import dev.tidemark.gateway.transaction.Resubmission;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.UserTypes;
+import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.ddl.DraftTables;
 import dev.tidemark.sql.ddl.EmptyWrites;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -64,6 +65,9 @@ final class TransactionCatalog {
         /** The value of {@link #base} from which {@link #effect} derives. */
         private Catalog effectBase;
 
+        /** The counts that have returned 0, so that their writes are empty. */
+        private List<DdlStep.ViolationCount> zeroCounts = List.of();
+
         private Edit(DdlStatement ddl, int earlierWriteCount, Catalog shared) {
             this.ddl = ddl;
             this.earlierWriteCount = earlierWriteCount;
@@ -75,6 +79,19 @@ final class TransactionCatalog {
 
         DdlStatement.Effect getEffect() {
             return effect;
+        }
+
+        /**
+         * Validates foreign keys that {@code shared} already enforces by queries, so that the commit need not catch up on their tables.
+         * The queries do not see earlier writes of the transaction.
+         */
+        void countViolations(Catalog shared, Cancellation cancellation) {
+            List<DdlStep.ViolationCount> counts = effect.violationCounts();
+            if (earlierWriteCount == 0
+                    && counts.stream().allMatch(count -> count.constraintId() != 0)
+                    && ViolationCounter.areAllZero(counts, shared, ddl.context(), coordinator, cancellation)) {
+                zeroCounts = counts;
+            }
         }
 
         /** Returns the writes of the statement, after as many empty ones as make their number independent of the catalog. */
@@ -89,7 +106,9 @@ final class TransactionCatalog {
                                         .allMatch(table -> DraftTables.hasDraft(shared, table))) {
                                     throw createConflict();
                                 }
-                                return index < 0 ? EMPTY_WRITE : effect.writes().get(index);
+                                return index < 0 || index >= writeCount - zeroCounts.size()
+                                        ? EMPTY_WRITE
+                                        : effect.writes().get(index);
                             }))
                     .toList();
         }
@@ -110,6 +129,7 @@ final class TransactionCatalog {
                     || (repeated.catalog() == null) != (effect.catalog() == null)
                     || repeated.writes().size() != effect.writes().size()
                     || !repeated.notices().equals(effect.notices())
+                    || !(zeroCounts.isEmpty() || zeroCounts.equals(repeated.violationCounts()))
                     // Parameters and COPY data have been converted with the labels.
                     || (effect.catalog() instanceof Catalog earlier
                             && repeated.catalog() instanceof Catalog later

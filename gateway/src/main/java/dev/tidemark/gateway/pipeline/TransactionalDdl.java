@@ -39,6 +39,7 @@ record TransactionalDdl(SessionResources resources, StatementRunner runner, DdlS
             DdlStatement.Effect effect = edit.getEffect();
 
             if (catalog.tryReserveIds(edit, shared, cancellation)) {
+                edit.countViolations(shared, cancellation);
                 if (effect.catalog() != null) {
                     transaction.markCatalogChanged();
                 }

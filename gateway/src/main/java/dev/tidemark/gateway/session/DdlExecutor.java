@@ -8,6 +8,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.auth.UserDirectory;
 import dev.tidemark.gateway.pipeline.DdlCommitter;
 import dev.tidemark.gateway.pipeline.SessionResources;
+import dev.tidemark.gateway.pipeline.ViolationCounter;
 import dev.tidemark.gateway.settings.Setting;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.wire.ConnectionClosedException;

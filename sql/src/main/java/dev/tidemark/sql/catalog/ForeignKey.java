@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param validated false if rows that are older than the constraint may violate it
  * @param excludesPrimaryKey whether the parent had no primary key on {@code parentColumns} when this constraint was added, so that it
  *     does not depend on a later one
+ * @param unvalidatedId unless {@code validated}, an id that tells it from an equal constraint that is added after it was dropped. It is 0
+ *     for one from before {@link ClusterVersion#V0_6}.
  */
 public record ForeignKey(
         String name,
@@ -24,7 +26,8 @@ public record ForeignKey(
         ReferentialAction onUpdate,
         Deferral deferral,
         boolean validated,
-        @Since(ClusterVersion.V0_6) boolean excludesPrimaryKey) {
+        @Since(ClusterVersion.V0_6) boolean excludesPrimaryKey,
+        @Since(ClusterVersion.V0_6) int unvalidatedId) {
 
     /** What happens to the child rows of a parent key that is deleted or changed. */
     public enum ReferentialAction {
@@ -66,17 +69,27 @@ public record ForeignKey(
                 onUpdate,
                 deferral,
                 validated,
-                excludesPrimaryKey);
+                excludesPrimaryKey,
+                unvalidatedId);
     }
 
     public ForeignKey withParentTableId(int tableId) {
         return new ForeignKey(
-                name, columns, tableId, parentColumns, onDelete, onUpdate, deferral, validated, excludesPrimaryKey);
+                name,
+                columns,
+                tableId,
+                parentColumns,
+                onDelete,
+                onUpdate,
+                deferral,
+                validated,
+                excludesPrimaryKey,
+                unvalidatedId);
     }
 
     public ForeignKey withValidation() {
         return new ForeignKey(
-                name, columns, parentTableId, parentColumns, onDelete, onUpdate, deferral, true, excludesPrimaryKey);
+                name, columns, parentTableId, parentColumns, onDelete, onUpdate, deferral, true, excludesPrimaryKey, 0);
     }
 
     /** Returns whether {@code keyColumns} of the parent are the referenced ones, in any order. */
@@ -128,7 +141,8 @@ public record ForeignKey(
                 onUpdate,
                 deferral,
                 validated,
-                findPrimaryKeyName(parent) == null);
+                findPrimaryKeyName(parent) == null,
+                unvalidatedId);
     }
 
     /** Returns the 23503 error for a row of the table {@code childName} without a parent. */

@@ -30,7 +30,7 @@ public interface DdlStep {
             List<SqlError> notices,
             @Nullable DdlStep undo,
             @Nullable Catalog writeCatalog,
-            List<Plan> violationCounts) {
+            List<ViolationCount> violationCounts) {
         public Result(
                 @Nullable Catalog catalog,
                 List<StatementPlan.Write> writes,
@@ -43,10 +43,13 @@ public interface DdlStep {
             return new Result(catalog, writes, notices, undo, original, violationCounts);
         }
 
-        Result withViolationCounts(List<Plan> queries) {
+        Result withViolationCounts(List<ViolationCount> queries) {
             return new Result(catalog, writes, notices, undo, writeCatalog, queries);
         }
     }
+
+    /** Unless {@code constraintId} is 0, the result of {@code query} also stays 0 under each later catalog for which the step has an equal count. */
+    record ViolationCount(Plan query, int constraintId) {}
 
     /** The catalog lacks the table that a second step fills, because of concurrent DDL. The statement must start over. */
     final class MissingPendingTableException extends RuntimeException {

@@ -49,7 +49,8 @@ final class ForeignKeyEditor {
                 node.onUpdate(),
                 node.deferral(),
                 node.validated(),
-                false);
+                false,
+                node.validated() || !current.hasReached(ClusterVersion.V0_6) ? 0 : catalog.allocateId());
         if (key.findReferencedKeyName(parent) == null) {
             throw new SqlException(
                     SqlState.INVALID_FOREIGN_KEY,

@@ -8,6 +8,7 @@ import dev.tidemark.sql.binder.Guards;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ForeignKey;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Constant;
 import dev.tidemark.sql.expression.Expressions;
@@ -24,11 +25,14 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the writes that check the existing rows of a table against its new constraints, and store the keys of a new unique one. */
 final class RowValidation {
+    private static final AggregateCall COUNT = new AggregateCall("count", List.of(), false, null, SqlType.INT8);
+
     private final TableDefinition original;
     private final List<Expression> violations = new ArrayList<>();
     private final List<Expression> errors = new ArrayList<>();
@@ -83,32 +87,39 @@ final class RowValidation {
     }
 
     /** Returns the {@link DdlStep.Result#violationCounts}: none unless it checks only foreign keys that {@code catalog} already enforces. */
-    List<Plan> planOrphanCounts(TableDefinition changed, Catalog catalog) {
+    List<DdlStep.ViolationCount> planOrphanCounts(TableDefinition changed, Catalog catalog) {
         if (findUniqueConstraint(changed) != null
                 || !violations.isEmpty()
-                || !foreignKeys.stream().allMatch(this::isEnforced)) {
+                || !foreignKeys.stream().allMatch(key -> findEnforcedKey(key).isPresent())) {
             return List.of();
         }
         return foreignKeys.stream()
-                .<Plan>map(key -> {
+                .map(key -> {
                     PlanningContext planning = new PlanningContext();
                     Relation orphans = selectOrphans(planning, key, changed, catalog.getTable(key.parentTableId()));
-                    return new Plan.Aggregate(
-                            new Optimizer(planning).createPlan(orphans, List.of()),
-                            List.of(),
-                            List.of(new AggregateCall("count", List.of(), false, null, SqlType.INT8)));
+                    return new DdlStep.ViolationCount(
+                            new Plan.Aggregate(
+                                    new Optimizer(planning).createPlan(orphans, List.of()), List.of(), List.of(COUNT)),
+                            findEnforcedKey(key).orElseThrow().unvalidatedId());
                 })
                 .toList();
     }
 
-    private boolean isEnforced(ForeignKey key) {
+    private Optional<ForeignKey> findEnforcedKey(ForeignKey key) {
         return original.foreignKeys().stream()
-                .anyMatch(existing -> existing.withValidation().equals(key.withValidation()));
+                .filter(existing -> existing.withValidation().equals(key.withValidation()))
+                .findFirst();
     }
 
     private StatementPlan.Write planParentCheck(ForeignKey key, TableDefinition changed, TableDefinition parent) {
         PlanningContext planning = new PlanningContext();
-        Relation orphans = selectOrphans(planning, key, changed, parent);
+        // For a count, the workers send each referenced key of a page once, and no other column.
+        Expression.Column orphanCount = planning.createColumn(SqlType.INT8);
+        Relation orphans = new Relation.Filter(
+                new Relation.Aggregate(
+                        selectOrphans(planning, key, changed, parent), List.of(), List.of(orphanCount), List.of(COUNT)),
+                List.of(new Expression.Comparison(
+                        ComparisonOperator.GREATER, orphanCount, new Constant(0L, SqlType.INT8))));
         Expression error = new Expression.Raise(key.createMissingParentError(changed.name()), null, SqlType.RECORD);
         Expression noRow = new Constant(null, SqlType.RECORD);
         return new BoundWrite(original.id(), orphans, List.of(noRow, noRow, error), null, List.of())

@@ -29,7 +29,7 @@ class KnownScaleIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    void validationOfAForeignKeyIgnoresUpdatesOfOtherColumns() throws Exception {
+    void newForeignKeyIgnoresUpdatesOfOtherColumns() throws Exception {
         int parentCount = 20_000;
         executeAll(
                 client,
@@ -37,9 +37,8 @@ class KnownScaleIssuesTest extends KnownIssueFixture {
                 "CREATE TABLE mounts (probe_id int)",
                 "INSERT INTO probes SELECT n, 0 FROM generate_series(1, " + parentCount + ") n",
                 "INSERT INTO mounts SELECT id FROM probes",
-                "ALTER TABLE mounts ADD CONSTRAINT mounted FOREIGN KEY (probe_id) REFERENCES probes NOT VALID",
                 "BEGIN",
-                "ALTER TABLE mounts VALIDATE CONSTRAINT mounted");
+                "ALTER TABLE mounts ADD FOREIGN KEY (probe_id) REFERENCES probes");
         executeAll(otherClient, "UPDATE probes SET charge = 1", "SELECT pg_stat_statements_reset()");
 
         executeAll(client, "COMMIT");

@@ -1,4 +1,4 @@
-package dev.tidemark.gateway.session;
+package dev.tidemark.gateway.pipeline;
 
 import dev.tidemark.commit.change.QueryEnvironment;
 import dev.tidemark.core.Cancellation;
@@ -14,17 +14,16 @@ import dev.tidemark.gateway.coordinator.Coordinator;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.expression.StatementContext;
-import dev.tidemark.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Evaluates the {@link DdlStep.Result#violationCounts} of a step. As plain queries, they neither catch up nor defer any write. */
-final class ViolationCounter {
+public final class ViolationCounter {
     private ViolationCounter() {}
 
     /** Returns whether there are {@code queries}, and all return 0 at a timestamp from after the commit of {@code catalog}. */
-    static boolean areAllZero(
-            List<Plan> queries,
+    public static boolean areAllZero(
+            List<DdlStep.ViolationCount> queries,
             Catalog catalog,
             StatementContext context,
             Coordinator coordinator,
@@ -48,7 +47,7 @@ final class ViolationCounter {
                     },
                     limits);
             return queries.stream()
-                    .allMatch(query -> isZero(DataflowPlan.compile(query, catalog), environment, timestamp));
+                    .allMatch(count -> isZero(DataflowPlan.compile(count.query(), catalog), environment, timestamp));
         } catch (SqlException _) {
             // The writes handle concurrent DDL and the loss of history, and report any other error again.
             cancellation.throwIfCancelled();
