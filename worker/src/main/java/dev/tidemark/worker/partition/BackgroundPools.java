@@ -34,6 +34,10 @@ public final class BackgroundPools implements AutoCloseable {
     /** A statement that deletes a smaller range is probably an expiry, which must keep up with the inserts. */
     private static final long MAX_PRIORITY_RANGE_ROW_COUNT = 250_000;
 
+    // The processors that a BulkThrottle guarantees. Large writes and builds also cause merges, and use the disk.
+    private static final double SCAN_GUARANTEE = 1.5;
+    private static final double WRITING_GUARANTEE = 1;
+
     private static final int LIMITED_SORT_THREAD_DIVISOR = 4;
     private static final long EXPEDITED_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -100,9 +104,9 @@ public final class BackgroundPools implements AutoCloseable {
         this.deletions = createBulkPool("worker-deletion-", Math.max(1, threadCount / 3));
         this.checks = createBulkPool("worker-check-", Math.max(1, threadCount / 2));
         this.throttle = new BackgroundThrottle(processorCount);
-        this.buildThrottle = new BulkThrottle(processorCount, System.nanoTime());
-        this.scanThrottle = new BulkThrottle(processorCount, System.nanoTime());
-        this.writeThrottle = new BulkThrottle(processorCount, System.nanoTime());
+        this.buildThrottle = new BulkThrottle(processorCount, WRITING_GUARANTEE, System.nanoTime());
+        this.scanThrottle = new BulkThrottle(processorCount, SCAN_GUARANTEE, System.nanoTime());
+        this.writeThrottle = new BulkThrottle(processorCount, WRITING_GUARANTEE, System.nanoTime());
         this.memoryBytes = memoryBytes;
         this.chunkMemoryBytes = (int) Math.min(Integer.MAX_VALUE, memoryBytes / 4);
         this.chunkMemory = new Semaphore(chunkMemoryBytes);

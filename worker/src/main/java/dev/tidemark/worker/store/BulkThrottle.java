@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Limits the long scans, or the builds, of a worker. While small statements are running, these get the processors that are idle below a target
+ * Limits the long scans, the large writes or the builds of a worker. While small statements are running, these get the processors that are idle below a target
  * utilization of the machine, and at least a guaranteed share, which grows for as long as they use all of it. CPU time is charged, so
  * tasks that wait for a processor or for the disk are not slowed further. See journal/worker-priorities.md.
  */
@@ -13,14 +13,15 @@ public final class BulkThrottle extends Throttle {
     /** Above this, a thread that wakes up rarely finds a core whose hyperthreads are both idle. */
     private static final double TARGET_UTILIZATION = 0.6;
 
-    private static final double INITIAL_SHARE = 1.0 / 8;
-    private static final double MIN_PROCESSOR_LIMIT = 1;
+    /** A guarantee is given for this many processors. It is proportional on a larger worker, and the same on a smaller one. */
+    private static final double REFERENCE_PROCESSOR_COUNT = 8;
+
+    /** Lasting demand raises a guarantee to this. */
+    private static final double MAX_GUARANTEE = 2;
 
     // The guaranteed share doubles in this many updates at which it is used up, and halves in that many others.
     private static final double UPDATES_PER_DOUBLING = 450;
     private static final double UPDATES_PER_HALVING = 50;
-
-    private static final int MAX_DOUBLING_COUNT = 1;
 
     /** Several workers on one machine all react to the same utilization, and would overshoot together. */
     private static final int SMOOTHING_FACTOR = 4;
@@ -30,14 +31,18 @@ public final class BulkThrottle extends Throttle {
     private static final long MAX_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final int processorCount;
+    private final double initialGuarantee;
     private final LongAdder costNanos = new LongAdder();
     private long lastUpdateNanos;
-    private double demandLevel;
+    private double guarantee;
     private double spareProcessorCount;
 
-    public BulkThrottle(int processorCount, long nowNanos) {
+    /** {@code initialGuarantee} is in processors of {@link #REFERENCE_PROCESSOR_COUNT}. */
+    public BulkThrottle(int processorCount, double initialGuarantee, long nowNanos) {
         super(SLICE_NANOS, MAX_CHARGED_NANOS, BulkThrottle::readThreadCpuNanos);
         this.processorCount = processorCount;
+        this.initialGuarantee = initialGuarantee;
+        guarantee = initialGuarantee;
         lastUpdateNanos = nowNanos;
     }
 
@@ -54,18 +59,17 @@ public final class BulkThrottle extends Throttle {
     public void updateLimit(boolean hasForegroundLoad, double utilization, long nowNanos) {
         double usedProcessorCount = (double) costNanos.sumThenReset() / Math.max(1, nowNanos - lastUpdateNanos);
         lastUpdateNanos = nowNanos;
-        demandLevel = Math.clamp(
-                demandLevel + (hasPausedTasks() ? 1 / UPDATES_PER_DOUBLING : -1 / UPDATES_PER_HALVING),
-                0,
-                MAX_DOUBLING_COUNT);
+        guarantee = Math.clamp(
+                guarantee * Math.pow(2, hasPausedTasks() ? 1 / UPDATES_PER_DOUBLING : -1 / UPDATES_PER_HALVING),
+                initialGuarantee,
+                MAX_GUARANTEE);
         if (!hasForegroundLoad) {
             setProcessorLimit(Double.POSITIVE_INFINITY);
             return;
         }
         double spareCount = usedProcessorCount + (TARGET_UTILIZATION - utilization) * processorCount;
         spareProcessorCount += (spareCount - spareProcessorCount) / SMOOTHING_FACTOR;
-        double guaranteedCount =
-                Math.max(MIN_PROCESSOR_LIMIT, INITIAL_SHARE * processorCount) * Math.pow(2, demandLevel);
+        double guaranteedCount = guarantee * Math.max(1, processorCount / REFERENCE_PROCESSOR_COUNT);
         setProcessorLimit(Math.max(guaranteedCount, spareProcessorCount));
     }
 

@@ -63,8 +63,8 @@ class ReadServiceTest {
                 1,
                 64 << 20,
                 new MemoryPool(256 << 20),
-                new BulkThrottle(1, System.nanoTime()),
-                new BulkThrottle(1, System.nanoTime()),
+                new BulkThrottle(1, 1, System.nanoTime()),
+                new BulkThrottle(1, 1, System.nanoTime()),
                 new SimpleMeterRegistry(),
                 faultCount::get);
     }

@@ -12,7 +12,7 @@ class BulkThrottleTest {
     private static final int PROCESSOR_COUNT = 8;
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final BulkThrottle throttle = new BulkThrottle(PROCESSOR_COUNT, 0);
+    private final BulkThrottle throttle = new BulkThrottle(PROCESSOR_COUNT, 1, 0);
     private long nowNanos;
 
     @Test
@@ -36,6 +36,16 @@ class BulkThrottleTest {
         }
 
         assertThat(throttle.getProcessorLimit()).isBetween(0.99 * expectedLimit, 1.01 * expectedLimit);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1.5", "8, 1.5", "32, 6"})
+    void smallWorkerHasTheGuaranteeOfOneWithEightProcessors(int processorCount, double expectedLimit) {
+        BulkThrottle scans = new BulkThrottle(processorCount, 1.5, 0);
+
+        scans.updateLimit(true, 1, INTERVAL_NANOS);
+
+        assertThat(scans.getProcessorLimit()).isEqualTo(expectedLimit);
     }
 
     @Test
