@@ -1,11 +1,13 @@
-# K582: `INSERT ... AS OF` loses its timestamp before COMMIT
-
-**Open.** No fix has been tried.
+# K582: `INSERT ... AS OF` lost its timestamp before COMMIT
 
 **Found by** the independent tester of backups and upgrades, a model.
 
-**Symptom.** COMMIT gets 72000 if the timestamp has left the history retention meanwhile, and a concurrent write makes the statement catch up.
+**Symptom.** COMMIT got 72000 if the timestamp had left the history retention meanwhile, and a concurrent write made the statement catch up.
 
-**Suspected cause,** from reading the code. `PastRows` holds the history only until its cursor is closed, but the commit evaluates the statement again.
+**Cause.** `PastRows` held the history only until its cursor was closed, but the commit evaluates the statement again.
 
-**Expected failure.** `KnownTransactionIssuesTest.insertAsOfKeepsItsTimestampUntilCommit`.
+**Fix.** The transaction holds the earliest such timestamp until it ends, also with autocommit. It does so only after a read at that timestamp has succeeded, so that a statement that got 72000 in a savepoint holds nothing.
+
+**Cost.** An open transaction can retain up to one history retention more than its snapshot does.
+
+**Test.** `HistoryRetentionTest.insertAsOfKeepsItsTimestampUntilItsTransactionEnds`, which failed before the fix and replaces an expected failure.

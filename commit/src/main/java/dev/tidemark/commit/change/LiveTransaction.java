@@ -104,8 +104,9 @@ public final class LiveTransaction implements AutoCloseable {
         }
     }
 
-    public boolean hasDeferrableKeys() {
-        return references.hasDeferrableKeys();
+    /** Returns the violation of a deferred foreign key if the statements, which have all succeeded, were one transaction. */
+    public @Nullable SqlError findDeferredViolation() {
+        return references.checkAllStatements(createSource(source, overlay), timestamp);
     }
 
     /** Declares that no statement will be added, so that nothing reads the changes of the last one. */
@@ -346,6 +347,10 @@ public final class LiveTransaction implements AutoCloseable {
      * @return false if its keys remain unchecked until the commit
      */
     public boolean checkKeysOfLastStatement(boolean isCopy) {
+        if (error != null) {
+            // Once the statement is discarded, its keys are probed before its foreign keys.
+            checkStagedKeys();
+        }
         if (error != null || !(isCopy || mayDeferProbe(statements.getLast()))) {
             return false;
         }

@@ -121,13 +121,8 @@ final class ReferenceSchedule {
     /** Returns the deferred violation of the statement at {@code index} if that is a transaction by itself. {@code source} is as above. */
     @Nullable
     SqlError checkSingleStatement(int index, DataSource source, long timestamp) {
-        LiveStatement statement = statements.get(index);
-        return hasDeferrableKeys
-                        && endIndexes.contains(index + 1)
-                        && findStartIndex(index) == index
-                        && !statement.isDiscarded()
-                        && statement.findReferences() instanceof ReferenceEnforcer references
-                ? references.findViolation(source, timestamp, _ -> false)
+        return hasDeferrableKeys && endIndexes.contains(index + 1) && findStartIndex(index) == index
+                ? checkOwnKeys(statements.get(index), source, timestamp)
                 : null;
     }
 
@@ -151,6 +146,23 @@ final class ReferenceSchedule {
                 _ -> true,
                 lastWrite == null ? source : lastWrite.adaptSource(source),
                 timestamp);
+    }
+
+    /** Returns the deferred violation of all statements, before any transaction has an end. {@code source} includes their changes. */
+    @Nullable
+    SqlError checkAllStatements(DataSource source, long timestamp) {
+        if (!hasDeferrableKeys) {
+            return null;
+        }
+        return statements.size() == 1
+                ? checkOwnKeys(statements.getFirst(), statements.getFirst().getSource(), timestamp)
+                : checkTransaction(statements.size() - 1, source, timestamp);
+    }
+
+    private static @Nullable SqlError checkOwnKeys(LiveStatement statement, DataSource source, long timestamp) {
+        return !statement.isDiscarded() && statement.findReferences() instanceof ReferenceEnforcer references
+                ? references.findViolation(source, timestamp, _ -> false)
+                : null;
     }
 
     private @Nullable SqlError checkDeferredKeys(

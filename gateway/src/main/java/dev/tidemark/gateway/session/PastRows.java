@@ -3,6 +3,7 @@ package dev.tidemark.gateway.session;
 import dev.tidemark.commit.change.ExecutablePlan;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.pipeline.AdmittedExecution;
@@ -17,8 +18,10 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.statement.Action;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ final class PastRows implements Supplier<UpdateCursor> {
     private final CompiledStatement write;
     private final StatementContext context;
     private final TransactionOptions options;
+    private final LongConsumer historyHolder;
     private CompiledStatement lastPlanned;
 
     PastRows(
@@ -38,12 +42,14 @@ final class PastRows implements Supplier<UpdateCursor> {
             PlanCache planCache,
             UnaryOperator<Catalog> resolver,
             CompiledStatement write,
-            StatementContext context) {
+            StatementContext context,
+            LongConsumer historyHolder) {
         this.resources = resources;
         this.planCache = planCache;
         this.resolver = resolver;
         this.write = write;
         this.context = context;
+        this.historyHolder = historyHolder;
         options = AdmittedExecution.createOptions(
                 resources, StatementExecutor.evaluateTimestamp(getSource(write).asOf(), context));
         lastPlanned = write;
@@ -61,12 +67,23 @@ final class PastRows implements Supplier<UpdateCursor> {
                 this::planQuery, () -> getSource(lastPlanned).namedColumns(), context, null, false, () -> 0);
         ClusterExecution execution = resources.coordinator().beginDirectExecution(options);
         try {
+            UpdateCursor rows =
+                    execution.executeQuery(query, resources.activity().getCancellation());
             return Cursors.withCloseAction(
-                    execution.executeQuery(query, resources.activity().getCancellation()), execution::close);
+                    Cursors.create(() -> readBatch(rows, execution.getReadTimestamp()), rows::close), execution::close);
         } catch (RuntimeException | Error failure) {
             execution.close();
             throw failure;
         }
+    }
+
+    /** {@code readTimestamp} is 0 if the query reads no table. One that is already too old must not hold the history. */
+    private @Nullable List<Update> readBatch(UpdateCursor rows, long readTimestamp) {
+        List<Update> batch = rows.next();
+        if (readTimestamp > 0) {
+            historyHolder.accept(readTimestamp);
+        }
+        return batch;
     }
 
     /** The query may find a later catalog than the write has. */

@@ -560,12 +560,13 @@ final class StatementExecutor {
                 null,
                 PastRows.findSource(portal.getPlan()) == null
                         ? null
-                        : catalog -> new PastRows(
+                        : (catalog, historyHolder) -> new PastRows(
                                 resources,
                                 services.planCache(),
                                 resolver,
                                 portal.updatePlan(resolver.apply(catalog)),
-                                context));
+                                context,
+                                historyHolder));
         return !locks.isEmpty()
                 ? LockingClauses.addTo(
                         statement,

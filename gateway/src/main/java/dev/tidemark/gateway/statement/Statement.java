@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param looksUpRelations whether DDL can change its result even if {@code namedColumns} is empty
  * @param readPosition present for a query that must not see the last buffered writes
  * @param locking present if the statement has locking clauses whose rows are not locked yet
- * @param pastRows present for {@code INSERT ... AS OF}. It returns what opens the source for the plan of a catalog; unlike {@code input}, any number of times.
+ * @param pastRows present for {@code INSERT ... AS OF}
  */
 public record Statement(
         Function<Catalog, ExecutablePlan> planner,
@@ -36,7 +37,17 @@ public record Statement(
         boolean looksUpRelations,
         @Nullable ReadPosition readPosition,
         @Nullable LockingClauses locking,
-        @Nullable Function<Catalog, Supplier<UpdateCursor>> pastRows) {
+        @Nullable PastRowSource pastRows) {
+    /** The query of {@code INSERT ... AS OF}. */
+    public interface PastRowSource {
+        /**
+         * Returns what opens the rows for the plan of {@code catalog}; unlike {@link Statement#input}, any number of times.
+         *
+         * @param historyHolder receives the timestamp that must stay readable, once a read at it has succeeded
+         */
+        Supplier<UpdateCursor> createOpener(Catalog catalog, LongConsumer historyHolder);
+    }
+
     /** What identifies a statement in the outcome of its request id. */
     public interface Digest {
         /** Returns a hash of the user, the text and the parameter values. It skips any {@link Statement#input} that is unread. */
@@ -144,15 +155,15 @@ public record Statement(
                 : snapshotTimestamp;
     }
 
-    /** Returns the statement as planned under {@code catalog}, or as one that fails with its planning error. */
-    public LiveStatement createLive(Catalog catalog) {
+    /** Returns the statement as planned under {@code catalog}, or as one that fails with its planning error. See {@link PastRowSource} for {@code historyHolder}. */
+    public LiveStatement createLive(Catalog catalog, LongConsumer historyHolder) {
         try {
             ExecutablePlan plan = planner.apply(catalog);
             StatementContext current =
                     digest.getTransactionStart() instanceof TransactionStart start ? start.applyTo(context) : context;
             return pastRows == null
                     ? LiveStatement.create(plan, current, input)
-                    : LiveStatement.createWithInputOpener(plan, current, pastRows.apply(catalog));
+                    : LiveStatement.createWithInputOpener(plan, current, pastRows.createOpener(catalog, historyHolder));
         } catch (SqlException e) {
             return LiveStatement.createFailed(e.getError());
         }

@@ -87,6 +87,11 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
                 liveTransaction.evaluateRemovably();
                 hasUncheckedKeys |= liveTransaction.getError() == null && !evaluator.checkStagedKeys(index);
             }
+            // The commit would report this violation as the error of the last statement, but it belongs to COMMIT.
+            if (liveTransaction.getError() == null
+                    && liveTransaction.findDeferredViolation() instanceof SqlError violation) {
+                throw violation.toException();
+            }
         });
     }
 
@@ -212,17 +217,12 @@ final class LiveWrites implements Writes, Transaction.DdlCommit {
         boolean hasSucceededAtSnapshot =
                 snapshot.getPhase() == TransactionSnapshot.Phase.EVALUATED && !hasUncheckedKeys;
         StepEvaluator evaluator = snapshot.takeEvaluator();
-        boolean hasDeferredChecks =
-                evaluator != null && evaluator.getLiveTransaction().hasDeferrableKeys();
         CommitReport report = steps.removeValidatedResults(
                 new PipelineCommit(state, transactions, unorderedWrites).commitTransactions(evaluator));
         if (state.findCatalogBuilder() != null) {
             state.getCluster().snapshots().tryRefresh();
         }
-        boolean failsDeferredCheck = hasDeferredChecks
-                && report.error() instanceof SqlError error
-                && error.state() == SqlState.FOREIGN_KEY_VIOLATION;
-        if (hasSucceededAtSnapshot && report.errorTimestamp() != 0 && !failsDeferredCheck) {
+        if (hasSucceededAtSnapshot && report.errorTimestamp() != 0) {
             // Only a concurrent write can have caused the error, and no savepoint is left to handle it.
             report.results().forEach(result -> result.rows().close());
             throw ReceivedResult.CONFLICT.toException();

@@ -57,7 +57,9 @@ final class ReplayedWrites implements Writes, Resubmission {
 
     private StatementResult replayStatement(Statement statement, boolean defersError) {
         StatementResult result = replay.answerStatement(
-                statement, statement.createLive(state.getLatestSnapshot().catalog()), defersError);
+                statement,
+                statement.createLive(state.getLatestSnapshot().catalog(), state::holdPastTimestamp),
+                defersError);
         if (result != null && contradiction != null) {
             result.rows().close();
             return StatementResult.createUnavailable(result.rowCount(), createUnavailableError(contradiction));
@@ -69,7 +71,7 @@ final class ReplayedWrites implements Writes, Resubmission {
     public StatementResult replayQuery(Statement query) {
         checkSubmitter(query.digest().hashSubmitter());
         StatementResult recorded = replay.findRecordedQuery(
-                query, query.createLive(state.getLatestSnapshot().catalog()));
+                query, query.createLive(state.getLatestSnapshot().catalog(), state::holdPastTimestamp));
         return recorded != null ? recorded : repeatQuery(query);
     }
 

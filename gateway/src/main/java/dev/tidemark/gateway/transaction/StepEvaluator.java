@@ -169,7 +169,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
             sequenceBlocks.discardUnusedValues();
         }
         steps.addStep(step);
-        LiveStatement statement = step.statement().createLive(liveTransaction.getCatalog());
+        LiveStatement statement = step.statement().createLive(liveTransaction.getCatalog(), state::holdPastTimestamp);
         liveTransaction.add(statement);
         if (statement.getPlan() instanceof ExecutablePlan plan && state.readsCatalogTables(plan)) {
             catalogReads.addRead(

@@ -48,6 +48,9 @@ public final class TransactionState implements AutoCloseable {
     /** Holds the snapshot for open cursors, which may outlive its evaluator. */
     private @Nullable HistoryHold snapshot;
 
+    /** Holds the earliest timestamp of an {@code INSERT ... AS OF}, which the commit may evaluate again. */
+    private @Nullable HistoryHold pastRowsHold;
+
     private @Nullable Catalog snapshotCatalog;
 
     private final AtomicInteger attemptCount = new AtomicInteger();
@@ -132,6 +135,14 @@ public final class TransactionState implements AutoCloseable {
     @Nullable
     Catalog findSnapshotCatalog() {
         return snapshotCatalog;
+    }
+
+    /** Keeps {@code timestamp} readable until the transaction ends. */
+    void holdPastTimestamp(long timestamp) {
+        if (pastRowsHold == null) {
+            pastRowsHold = getCluster().holdHistory(timestamp);
+        }
+        pastRowsHold.moveTo(Math.min(pastRowsHold.getTimestamp(), timestamp));
     }
 
     void releaseSnapshot() {
@@ -318,6 +329,9 @@ public final class TransactionState implements AutoCloseable {
         admission.releasePermit();
         releaseLocks();
         limits.memory().close();
+        if (pastRowsHold != null) {
+            pastRowsHold.close();
+        }
         if (snapshot != null) {
             snapshot.close();
         }

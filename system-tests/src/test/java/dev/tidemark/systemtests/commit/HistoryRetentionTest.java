@@ -39,6 +39,42 @@ class HistoryRetentionTest {
         }
     }
 
+    @Test
+    void insertAsOfKeepsItsTimestampUntilItsTransactionEnds() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1, "partitions=2", "history-retention-seconds=5");
+                Connection client = cluster.connect();
+                Connection otherClient = cluster.connect()) {
+            executeAll(
+                    otherClient,
+                    "CREATE TABLE counters (id int PRIMARY KEY, value bigint)",
+                    "INSERT INTO counters SELECT n, 1 FROM generate_series(1, " + ROW_COUNT + ") AS n",
+                    // This transaction keeps the timestamp readable until the INSERT has run.
+                    "BEGIN",
+                    "SELECT FROM counters LIMIT 1");
+            long timestamp = readLatestTimestamp(client);
+            executeAll(client, "DELETE FROM counters WHERE id = 1");
+            // The snapshot of the INSERT must be too late to hold that timestamp.
+            Thread.sleep(Duration.ofSeconds(3));
+            executeAll(
+                    client,
+                    "SET tidemark.pipeline_mode = 'atomic'",
+                    "BEGIN",
+                    "INSERT INTO counters SELECT * FROM counters WHERE id <= 10 AS OF " + timestamp
+                            + " ON CONFLICT DO NOTHING");
+            executeAll(otherClient, "COMMIT");
+
+            Stopwatch age = Stopwatch.createStarted();
+            while (age.elapsed().toSeconds() < 12) {
+                assertThat(isReadableAfterUpdate(otherClient, timestamp)).isTrue();
+                Thread.sleep(Duration.ofMillis(500));
+            }
+            executeAll(client, "COMMIT");
+
+            assertThat(readLong(client, "SELECT count(*) FROM counters")).isEqualTo(ROW_COUNT);
+            TestCluster.waitUntil("SQLSTATE 72000", () -> !isReadableAfterUpdate(otherClient, timestamp));
+        }
+    }
+
     /** Overwrites some rows, and returns whether {@code timestamp} is still readable. If so, it must be unchanged. */
     private static boolean isReadableAfterUpdate(Connection connection, long timestamp) {
         try {

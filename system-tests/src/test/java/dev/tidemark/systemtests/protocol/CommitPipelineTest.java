@@ -93,6 +93,73 @@ class CommitPipelineTest extends ProtocolFixture {
         assertThat(readTable()).isEqualTo("0=1");
     }
 
+    /** The client takes an error in place of a statement's result for one that ROLLBACK TO can handle. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''                 | 20 | E(40001) Z(I)
+            DEFERRABLE         | 20 | E(40001) Z(I)
+            INITIALLY DEFERRED | 20 | E(40001) Z(I)
+            ''                 | 30 | E(23503) Z(E)
+            INITIALLY DEFERRED | 30 | C(RELEASE) E(23503) Z(I)
+            """)
+    void foreignKeyViolationOfAStatementNeverEndsItsBlock(String timing, int portId, String expectedEnding) {
+        assertThat(observer.runQuery("""
+                DROP TABLE IF EXISTS ships, cranes, ports;
+                CREATE TABLE ports (id int PRIMARY KEY);
+                INSERT INTO ports VALUES (10), (20);
+                CREATE TABLE ships (port_id int REFERENCES ports INITIALLY DEFERRED);
+                CREATE TABLE cranes (id int PRIMARY KEY, port_id int REFERENCES ports %s)""".formatted(timing))).doesNotContain("E(23", "E(4");
+        assertThat(client.runQuery(
+                        "ROLLBACK; SET tidemark.pipeline_mode = 'atomic'; BEGIN; INSERT INTO ships VALUES (10)"))
+                .endsWith("Z(T)");
+        observer.runQuery("DELETE FROM ports WHERE id = 20");
+
+        assertThat(runStatements("SAVEPOINT a; INSERT INTO cranes VALUES (1, " + portId
+                        + ") ON CONFLICT (id) DO NOTHING; RELEASE a; COMMIT"))
+                .endsWith(expectedEnding);
+        assertThat(observer.queryRow("SELECT count(*) FROM ships")).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100_000})
+    void deferredViolationOfTheOnlyStatementFailsTheCommit(int rowCount) {
+        observer.runQuery(
+                "DROP TABLE IF EXISTS berths; CREATE TABLE berths (owner_id bigint REFERENCES t INITIALLY DEFERRED)");
+        try {
+            client.runQuery("ROLLBACK; SET tidemark.pipeline_mode = 'atomic'");
+            String block = "BEGIN; SAVEPOINT a; INSERT INTO berths SELECT id + n / %d FROM t, generate_series(1, "
+                    + rowCount + ") n; RELEASE a; COMMIT";
+
+            assertThat(runStatements(block.formatted(rowCount)))
+                    .contains("C(RELEASE)")
+                    .endsWith("E(23503) Z(I)");
+            assertThat(runStatements(block.formatted(rowCount + 1))).endsWith("C(COMMIT) Z(I)");
+        } finally {
+            observer.runQuery("DROP TABLE berths");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO contracts SELECT n, (n = 20090)::int, n FROM generate_series(12000, 24000) n",
+                "UPDATE contracts SET owner_id = (id = 90)::int, code = id * 12000 WHERE id < 12000"
+            })
+    void blockCommitsAfterRollingBackALargeWriteWithTwoViolations(String write) {
+        observer.runQuery("""
+                CREATE TABLE contracts (id int PRIMARY KEY, owner_id bigint REFERENCES t, code int UNIQUE);
+                INSERT INTO contracts SELECT n, 0, n FROM generate_series(1, 12000) n""");
+        try {
+            client.runQuery("ROLLBACK; SET tidemark.pipeline_mode = 'atomic'; BEGIN; SAVEPOINT a");
+
+            assertThat(client.runQuery(write)).isEqualTo("E(23505) Z(E)");
+            assertThat(runStatements("ROLLBACK TO a; " + INCREMENT + "; COMMIT"))
+                    .endsWith("C(COMMIT) Z(I)");
+        } finally {
+            observer.runQuery("DROP TABLE contracts");
+        }
+    }
+
     @Test
     void resubmissionReturnsTheResultOfTheCommit() {
         String block = "SET LOCAL tidemark.request_id = '" + UUID.randomUUID() + "'; SAVEPOINT a; "
