@@ -19,11 +19,21 @@ A resubmitted query reads at its recorded snapshot, or as before if the commit h
 
 - After ROLLBACK AND CHAIN, a resubmission that omits the first block would receive that block's result. The writes of its block then get TM001.
 - A READ ONLY transaction is repeated only if the outcome lists a query of a separate transaction. Otherwise it reads the present, as K841 requires.
-- An outcome from below cluster version 0.6 has no list. A query that ends its pipeline then gets TM001, unless its id ends with its block. For such an outcome, a separate query inside a chain or a pipeline still reads the state before the commit.
-  Making each such block repeat the writes failed: the simulation showed valid resubmissions getting TM002.
+
+**Outcomes from below cluster version 0.6** have no list. A query under such an id reads the state before the commit, which is right exactly if its own transaction then repeats the writes.
+If that transaction ends otherwise, the request's next write or commit gets TM001 or TM004. So does the end of that transaction if no chain follows it, so that no session keeps reading the past.
+A READ ONLY transaction reads the present, and the next write gets the error. A query that ends its pipeline outside a block gets it at once.
+
+- The first version refused every query that ended its pipeline, unless its id ended with its block. The history checker failed on that in a rolling upgrade from 0.5.0: `SET` of the id, then a block with a query and an INSERT, got TM001 where 0.5.0 answers (K1030).
+  It also left a separate query inside a chain or a pipeline wrong.
+- Making each such block repeat the writes failed: the simulation showed valid resubmissions getting TM002.
+- Reporting the error at COMMIT AND CHAIN failed in the simulation too, because a failed COMMIT must end its block.
+- Such an outcome lists no users, so a user who could no longer write any table got 42501. The digest of a write includes its login, so a denied statement that matches one now proves whose outcome it is.
+  **What remains:** if that user is also denied the request's first statement, and that is a query or a COPY, it gets 42501. Nothing in the outcome tells it from a stranger, who must not learn of the commit.
 
 **Cost for requests that are not resubmitted.** None without a query. Each answered query under an id takes one SHA-256 of its digest, one hash for each row, and at most 31 bytes in the outcome, which a permanent id sheds with its result rows.
 A READ ONLY transaction under an id does one more read by key. After 1,000 queries in a transaction, the further ones get TM001 in a resubmission.
 
 **Tests.** `PipelineSimulationTest` ran only below cluster version 0.6, and now also runs at it. In `ResubmittedQueryTest`: `queryInItsOwnTransactionReturnsItsFirstResult`, `sessionWithACommittedIdNeverKeepsReadingThePast` and `noWriteConfirmsTheResultOfABlockThatWasRolledBack`.
 `blockThatOnlyReadsNeverCommitsWithThePast` expected TM002 at COMMIT after a stale result. It now expects TM001 instead of that result, and the TM002 if the query is the request's own.
+`UnlistedQueryTest` covers the outcomes without a list.

@@ -244,7 +244,8 @@ public final class OutcomeReplay {
                 && Objects.requireNonNull(query.digest().findExecution()).isInBlock();
     }
 
-    private boolean listsQueries() {
+    /** Returns false for an {@code outcome} from below cluster version 6. */
+    public static boolean listsQueries(Outcome outcome) {
         return outcome.signature() instanceof OutcomeSignature signature && signature.listsQueries();
     }
 
@@ -266,7 +267,7 @@ public final class OutcomeReplay {
             // No write has shown yet that this is a resubmission. Without a list, one must at least be able to follow.
             boolean isUnknown = answered == null
                     && query.digest().findExecution() instanceof RequestQueries.Execution execution
-                    && (listsQueries() || !execution.mayPrecedeWrite());
+                    && (listsQueries(outcome) || !execution.mayPrecedeWrite());
             return isUnknown ? 0 : outcome.timestamp() - 1;
         }
         return findNextWriteIndex() == outcome.outputs().size() && (outcome.stageId() == 0 || !mayHaveFollower)

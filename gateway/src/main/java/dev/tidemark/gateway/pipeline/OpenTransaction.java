@@ -1,6 +1,9 @@
 package dev.tidemark.gateway.pipeline;
 
 import com.google.common.collect.Iterables;
+import dev.tidemark.commit.change.ReceivedResult;
+import dev.tidemark.commit.outcome.Outcome;
+import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.commit.outcome.TransactionId;
@@ -10,6 +13,7 @@ import dev.tidemark.core.SqlState;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.admission.CapacityPool;
 import dev.tidemark.gateway.monitor.SessionActivity.Phase;
+import dev.tidemark.gateway.outcome.OutcomeReplay;
 import dev.tidemark.gateway.statement.CatalogChange;
 import dev.tidemark.gateway.statement.CatalogDependencies;
 import dev.tidemark.gateway.statement.CommitReport;
@@ -54,11 +58,13 @@ final class OpenTransaction extends AdmittedExecution {
     private @Nullable SqlError fatalError;
     private @Nullable TransactionCatalog catalog;
 
-    /** Present once it lists a query of this transaction. */
+    /** Present once it has noted a query of this transaction. */
     private @Nullable RequestQueries requestQueries;
 
     /** The id whose outcome a READ ONLY transaction has found to be none of its own. */
     private TransactionId.@Nullable Request unrelatedId;
+
+    private @Nullable Outcome unrelatedOutcome;
 
     private OpenTransaction(SessionResources resources, Transaction transaction) {
         super(resources, transaction);
@@ -189,12 +195,26 @@ final class OpenTransaction extends AdmittedExecution {
 
     StatementResult replayQuery(Resubmission resubmission, Statement query) {
         hasLockingRead |= query.locking() != null;
-        CapacityPool pool = readsTables(query)
-                ? selectQueryPool(query)
-                : resources.admission().tableFreeQueries();
+        boolean readsTables = readsTables(query);
+        if (readsTables) {
+            recordUnlistedResult(resubmission.getOutcome());
+        }
+        CapacityPool pool =
+                readsTables ? selectQueryPool(query) : resources.admission().tableFreeQueries();
         return retainResult(resources
                 .activity()
                 .runQuery(() -> runAdmitted(Phase.READING, pool, () -> resubmission.replayQuery(query))));
+    }
+
+    /** Notes a query under an id with {@code outcome}. See {@link RequestQueries#recordUnlistedResult}. */
+    private void recordUnlistedResult(@Nullable Outcome outcome) {
+        if (outcome != null
+                && !OutcomeReplay.listsQueries(outcome)
+                && resources.settings().getRequestScope().findQueries() instanceof RequestQueries queries) {
+            requestQueries = queries;
+            queries.recordUnlistedResult(OutcomeErrors.createResultsUnavailable(
+                    outcome, "an earlier query was in a transaction of its own, and may have returned other rows"));
+        }
     }
 
     /** As {@link #lookUpResubmission}, but an id under which nothing has committed does not fail a statement that only reads. */
@@ -202,10 +222,16 @@ final class OpenTransaction extends AdmittedExecution {
     Resubmission lookUpForQuery(WriteOptions options, boolean needsSnapshot) {
         if (resources.settings().getValues().readOnly()
                 && (findKnownResubmission() != null || !mayPrecedeCommit(options.requestId()))) {
+            recordUnlistedResult(needsSnapshot ? unrelatedOutcome : null);
             return findKnownResubmission();
         }
         try {
-            return resources.mayUseRequestId() ? lookUpResubmission(options, needsSnapshot) : null;
+            if (resources.mayUseRequestId()) {
+                return lookUpResubmission(options, needsSnapshot);
+            }
+            // A later write may show that the outcome is this user's.
+            recordUnlistedResult(needsSnapshot ? resources.findCommittedOutcome() : null);
+            return null;
         } catch (SqlException e) {
             boolean followsCommit = resources.settings().hasCommittedRequest();
             if (e.getState() == SqlState.REQUEST_FENCED
@@ -220,12 +246,17 @@ final class OpenTransaction extends AdmittedExecution {
 
     /** A READ ONLY transaction is not the one that has committed under {@code id}, but it may repeat one that the request ran before that. */
     private boolean mayPrecedeCommit(TransactionId.@Nullable Request id) {
-        if (!Objects.equals(id, unrelatedId)
-                && resources.findCommittedSignature() instanceof OutcomeSignature signature
+        if (Objects.equals(id, unrelatedId)) {
+            return false;
+        }
+        Outcome outcome = resources.findCommittedOutcome();
+        if (outcome != null
+                && outcome.signature() instanceof OutcomeSignature signature
                 && signature.answeredQueries().stream().anyMatch(query -> query.readTimestamp() != 0)) {
             return true;
         }
         unrelatedId = id;
+        unrelatedOutcome = outcome;
         return false;
     }
 
@@ -259,7 +290,12 @@ final class OpenTransaction extends AdmittedExecution {
                 && error.state() != SqlState.INSUFFICIENT_PRIVILEGE
                 && CatalogDependencies.hasSameError(error, planner, latest)
                 && !CatalogDependencies.hasSameError(error, planner, snapshot)) {
-            advanceSnapshot();
+            try {
+                advanceSnapshot();
+            } catch (SqlException e) {
+                // A transaction that only reads would not have failed without the DDL.
+                throw e.getError().equals(ReceivedResult.CONFLICT) ? TransactionCatalog.createConflict() : e;
+            }
         }
     }
 

@@ -58,11 +58,14 @@ public record SessionResources(
 
     /** Returns the signature of the commit under the session's request id, or null if none is known. */
     public @Nullable OutcomeSignature findCommittedSignature() {
+        return findCommittedOutcome() instanceof Outcome outcome ? outcome.signature() : null;
+    }
+
+    @Nullable
+    Outcome findCommittedOutcome() {
         try {
             return settings.peekRequestId() instanceof TransactionId.Request id
-                            && coordinator.getOutcomes().findCommitted(id, activity.getCancellation())
-                                    instanceof Outcome outcome
-                    ? outcome.signature()
+                    ? coordinator.getOutcomes().findCommitted(id, activity.getCancellation())
                     : null;
         } catch (SqlException e) {
             if (!CatalogDependencies.isValidated(e.getError())) {
@@ -75,6 +78,7 @@ public record SessionResources(
     /** Returns whether the user may learn the outcome of the request id: by a privilege to write, or because it is that of its own request. */
     boolean mayUseRequestId() {
         return mayUseRequestIds.getAsBoolean()
+                || settings.getRequestScope().hasOwnOutcome()
                 || (findCommittedSignature() instanceof OutcomeSignature signature
                         && signature.submitterHashes().contains(getSubmitter().computeHash()));
     }

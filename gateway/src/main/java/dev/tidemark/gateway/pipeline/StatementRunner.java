@@ -7,6 +7,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.statement.CommitReport;
+import dev.tidemark.gateway.statement.RequestQueries;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.gateway.transaction.WriteOptions;
@@ -148,6 +149,7 @@ final class StatementRunner {
                 reportUnavailableQuery(result);
             } else {
                 deferError(result.unavailableError());
+                reportUnconfirmedQueries();
             }
             queued.receiver().receiveResult(result, null);
         });
@@ -273,6 +275,7 @@ final class StatementRunner {
         // The history comes first, because sending a result can fail.
         Queue<PendingNotice> notices = new ArrayDeque<>(1);
         CommitReport report = round.getReport();
+        SqlError unconfirmedError = report.timestamps().isEmpty() ? null : takeUnconfirmedError();
         resources
                 .sequences()
                 .settleValues(report.statistics().attemptCount() > 1
@@ -286,7 +289,7 @@ final class StatementRunner {
         SqlError error = report.error();
         List<QueuedStatement> statements = queue.getPrefix(count);
 
-        SqlError bufferedError = round.findUnavailableBufferedResult();
+        SqlError bufferedError = unconfirmedError != null ? unconfirmedError : round.findUnavailableBufferedResult();
         if (error != null && error.state() == SqlState.QUERY_CANCELED) {
             // It has ended its statement, and must not cut the results of the earlier ones.
             resources.activity().getCancellation().resetReason(error);
@@ -341,7 +344,19 @@ final class StatementRunner {
         }
     }
 
+    /** Defers the {@linkplain RequestQueries#takeUnconfirmedError error of a result} that no commit has confirmed, if any. No earlier statement may be unanswered. */
+    void reportUnconfirmedQueries() {
+        deferError(takeUnconfirmedError());
+    }
+
+    private @Nullable SqlError takeUnconfirmedError() {
+        return resources.settings().getRequestScope().findQueries() instanceof RequestQueries queries
+                ? queries.takeUnconfirmedError()
+                : null;
+    }
+
     void recordCommit(int lastNumber, long timestamp) {
+        reportUnconfirmedQueries();
         // A commit with DDL does not report its catch-up.
         resources.sequences().settleValues(true);
         history.addCommit(lastNumber, timestamp, resources.settings().peekRequestId() != null);

@@ -270,7 +270,7 @@ public final class TransactionMachine {
         if (isInTransactionBlock()) {
             answerQueue();
         } else {
-            commitTransaction(Ending.IMPLICIT_COMMIT);
+            commitTransaction(Ending.IMPLICIT_COMMIT, false);
         }
         requestErrors.throwDeferredError(false);
     }
@@ -366,7 +366,7 @@ public final class TransactionMachine {
             runner.getTransaction().requireRepeatedCommit();
         }
         try {
-            commitTransaction(Ending.EXPLICIT_COMMIT);
+            commitTransaction(Ending.EXPLICIT_COMMIT, chain);
         } catch (SqlException e) {
             // A failed COMMIT ends the block. A failed statement before it leaves the block open, and COMMIT is
             // skipped.
@@ -537,14 +537,19 @@ public final class TransactionMachine {
         resources.locks().close();
     }
 
-    private void commitTransaction(Ending ending) {
+    private void commitTransaction(Ending ending, boolean chain) {
         if (hasWrites()) {
             runner.commitPrefix(queue.getSize(), state == State.SPLIT, ending);
         } else {
             runner.bufferQueue(getMode());
         }
+        // The client may take the past for the present, and never send the writes that would report it.
+        boolean hasReadPast = !chain && runner.isTransactionResubmitted();
         settings.commit();
         resetTransaction();
+        if (hasReadPast) {
+            runner.reportUnconfirmedQueries();
+        }
         resources.locks().releaseTransactionLocks(0);
     }
 

@@ -48,10 +48,7 @@ final class StatementDigests {
             return null;
         }
         return queries.beginQuery(
-                computeDigest(resources.getSubmitter(), portal, null),
-                isInBlock,
-                !isLastInPipeline
-                        || (isInBlock && !resources.settings().getRequestScope().isIdOutlastingBlock()));
+                computeDigest(resources.getSubmitter(), portal, null), isInBlock, isInBlock || !isLastInPipeline);
     }
 
     /** Returns the digests of the statement of {@code portal}, with the data {@code input} if it is a COPY. */

@@ -6,6 +6,7 @@ import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
+import dev.tidemark.gateway.auth.Submitter;
 import dev.tidemark.gateway.pipeline.SessionResources;
 import dev.tidemark.gateway.pipeline.TransactionMachine;
 import dev.tidemark.gateway.plan.CompiledStatement;
@@ -65,16 +66,28 @@ final class UnplannableWrites {
         }
         Action action = portal.getPlan().getAction();
         if (!(action instanceof Action.Write || action instanceof Action.Truncate)) {
+            var _ = tryMarkOwnOutcome(resources, portal);
             machine.getRequestErrors().recordDefinitionError(failure.getError());
             throw failure;
         }
         // The earlier transactions of a split pipeline advance the id.
         machine.commitReadDependentWrites();
-        if (resources.settings().getValues().readOnly()
-                || !(resources.findCommittedSignature() instanceof OutcomeSignature signature)
-                || !signature.containsDigest(StatementDigests.computeDigest(resources.getSubmitter(), portal, null))) {
+        if (resources.settings().getValues().readOnly() || !tryMarkOwnOutcome(resources, portal)) {
             throw failure;
         }
+    }
+
+    /** Returns whether the outcome of the request id lists the statement of {@code portal}. Its digest identifies the user, even if nothing else does. */
+    private static boolean tryMarkOwnOutcome(SessionResources resources, Portal portal) {
+        Submitter submitter = resources.getSubmitter();
+        long digest = StatementDigests.computeDigest(submitter, portal, null);
+        if (!(resources.findCommittedSignature() instanceof OutcomeSignature signature)
+                || !signature.containsDigest(
+                        signature.listsQueries() ? digest : digest ^ submitter.computeRoleMask())) {
+            return false;
+        }
+        resources.settings().getRequestScope().markOwnOutcome();
+        return true;
     }
 
     static boolean isPlaceholder(CompiledStatement statement) {

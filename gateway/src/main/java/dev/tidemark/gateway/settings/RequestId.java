@@ -90,10 +90,6 @@ final class RequestId {
         return state == State.PENDING;
     }
 
-    boolean outlastsBlock() {
-        return state == State.PENDING || state == State.PENDING_IN_OPEN_BLOCK;
-    }
-
     boolean isUnused() {
         return state == State.UNUSED;
     }

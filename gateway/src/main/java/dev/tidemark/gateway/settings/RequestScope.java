@@ -55,6 +55,7 @@ public final class RequestScope {
     private final BooleanSupplier lacksDeclaration;
     private @Nullable RequestId id;
     private long assignmentNumber;
+    private TransactionId.@Nullable Request ownOutcomeId;
 
     /** No rollback clears it. */
     private boolean isRequestOpen;
@@ -114,9 +115,14 @@ public final class RequestScope {
         return id != null && id.endsWithBlock();
     }
 
-    /** Returns whether the id would still wait for its first write after a COMMIT. */
-    public boolean isIdOutlastingBlock() {
-        return id != null && id.outlastsBlock();
+    /** Notes that the outcome of the current id lists a statement of this session's login. */
+    public void markOwnOutcome() {
+        ownOutcomeId = peekId(0);
+    }
+
+    /** Returns whether {@link #markOwnOutcome} was called for the current id. */
+    public boolean hasOwnOutcome() {
+        return ownOutcomeId != null && ownOutcomeId.equals(peekId(0));
     }
 
     public void addQuerySubmitterHash(int hash) {

@@ -5,11 +5,13 @@ import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import dev.tidemark.commit.change.ResultDigest;
 import dev.tidemark.commit.outcome.OutcomeSignature.AnsweredQuery;
+import dev.tidemark.core.SqlError;
 import dev.tidemark.core.Update;
 import dev.tidemark.dataflow.source.Cursors;
 import dev.tidemark.dataflow.source.UpdateCursor;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the {@link AnsweredQuery answered queries} under one assignment of a request id for its next outcome. For the session's thread only. */
 public final class RequestQueries {
@@ -27,11 +29,17 @@ public final class RequestQueries {
 
     private boolean isAbandoned;
 
+    /** The error of {@link #recordUnlistedResult}, while the transaction of that result is open. */
+    private @Nullable SqlError pendingError;
+
+    /** The same, once that transaction has ended without a commit. */
+    private @Nullable SqlError unconfirmedError;
+
     /**
      * One execution of a query in {@code request}.
      *
      * @param key see {@link AnsweredQuery}, or 0 if no outcome lists the query
-     * @param mayPrecedeWrite false if it ends its pipeline, and no COMMIT will compare its transaction with an outcome
+     * @param mayPrecedeWrite false if it ends its pipeline outside a block
      */
     public record Execution(RequestQueries request, long key, boolean isInBlock, boolean mayPrecedeWrite) {}
 
@@ -100,12 +108,31 @@ public final class RequestQueries {
     /** Notes that no later commit validates the queries so far. */
     public void endTransaction() {
         endedCount = entries.size();
+        unconfirmedError = pendingError != null ? pendingError : unconfirmedError;
+        pendingError = null;
+    }
+
+    /**
+     * Notes a result under a committed id whose outcome lists no queries. It is the first result only if its own transaction repeats the
+     * commit, which has validated that. Otherwise the request must get {@code error}.
+     */
+    public void recordUnlistedResult(SqlError error) {
+        pendingError = error;
+    }
+
+    /** Returns and clears the error of an {@linkplain #recordUnlistedResult unlisted result} whose transaction has ended without a commit. */
+    public @Nullable SqlError takeUnconfirmedError() {
+        SqlError error = unconfirmedError;
+        unconfirmedError = null;
+        return error;
     }
 
     /** Discards the queries, because an outcome has listed them. */
     public void clearQueries() {
         entries.clear();
         endedCount = 0;
+        pendingError = null;
+        unconfirmedError = null;
     }
 
     /** Makes the outcomes list no query, because the client repeats some of them and a resubmission would not. */

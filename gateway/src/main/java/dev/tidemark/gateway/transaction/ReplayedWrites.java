@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.OutcomeSignature.UndoneWrite;
 import dev.tidemark.core.SqlError;
@@ -38,6 +39,11 @@ final class ReplayedWrites implements Writes, Resubmission {
     /** Returns whether the commit of {@code statements} repeats a block that failed before the committed one. */
     boolean expectsFailure(List<Statement> statements) {
         return replay.expectsFailure(statements);
+    }
+
+    @Override
+    public Outcome getOutcome() {
+        return replay.getOutcome();
     }
 
     @Override

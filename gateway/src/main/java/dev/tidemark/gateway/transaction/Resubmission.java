@@ -1,11 +1,14 @@
 package dev.tidemark.gateway.transaction;
 
+import dev.tidemark.commit.outcome.Outcome;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 
 /** A {@link Transaction} whose request id has committed. Each of its statements gets its first result, or TM001. */
 public interface Resubmission {
+    Outcome getOutcome();
+
     /** Returns the result of the next statement, which is {@code query}. It may be {@linkplain StatementResult#unavailableError unavailable}. */
     StatementResult replayQuery(Statement query);
 

@@ -130,6 +130,9 @@ class LaterDefinitionTest extends ThreeNodeFixture {
                     .endsWith("Z(T)");
             assertThat(runUntilError(other, script)).doesNotContain("E(");
             String response = runUntilError(session, statements);
+            if (response.endsWith("E(40001) Z(E)")) {
+                assertThat(session.getLastMessage()).doesNotContain("changed a result");
+            }
             session.runQuery("ROLLBACK");
             return response;
         }

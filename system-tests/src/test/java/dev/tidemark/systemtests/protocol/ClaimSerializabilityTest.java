@@ -47,6 +47,21 @@ class ClaimSerializabilityTest extends ProtocolFixture {
         assertThat(client.runQuery("COMMIT")).isEqualTo(ABORTED);
     }
 
+    /** The consumer must precede the producer, the count follows the producer, and it precedes the consumer's deletion. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM t",
+                "UPDATE jobs SET id = id WHERE id = 1 RETURNING (SELECT count(*) FROM t)"
+            })
+    void consumerBelowItsLimitCannotCommitAfterAnotherTransactionHasSeenBothJobs(String count) {
+        client.runQuery(BEGIN + "SELECT id FROM t WHERE id >= 2 LIMIT 5 FOR UPDATE SKIP LOCKED");
+        observer.runQuery(formatInsert(3));
+        assertThat(observer.runQuery(count)).contains("D(4)");
+        assertThat(client.runQuery("DELETE FROM t WHERE id = 2")).endsWith("Z(T)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo(ABORTED);
+    }
+
     @Test
     void onlyOneOfTwoConsumersActsOnAnEmptyClaim() {
         String claims = BEGIN + "SELECT id FROM jobs LIMIT 1 FOR UPDATE SKIP LOCKED;"
