@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.tidemark.commit.change.LiveStatement;
 import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.ReceivedResult;
+import dev.tidemark.commit.protocol.RowLock;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.gateway.statement.LockingClauses;
 import dev.tidemark.gateway.statement.Statement;
@@ -80,7 +81,8 @@ final class Claims {
                     query.context(),
                     rows.candidates().stream()
                             .map(LockCandidates.Candidate::values)
-                            .toList());
+                            .toList(),
+                    rows.listLocks().stream().map(RowLock::id).distinct().toList());
             queries.validateQuery(
                     new Statement(
                             catalog -> Objects.requireNonNull(

@@ -45,7 +45,8 @@ public record LockPlan(
     /**
      * The whole statement, restricted to the rows that it has locked, so that it reads no other row of a queue.
      *
-     * @param keyParameterIndex the first of the hidden parameters that hold an array of the locked values for each column of a candidate
+     * @param keyParameterIndex the first of the hidden parameters that hold an array of the locked values for each column of a candidate. One
+     *     with the ids of their locks follows.
      * @param hasOnlyLockedScan whether the statement, before optimization, scans one table once, and locks the rows of that scan
      */
     public record Claim(StatementPlan.Query query, int keyParameterIndex, boolean hasOnlyLockedScan) {}
@@ -58,17 +59,28 @@ public record LockPlan(
         return new LockPlan(targets, candidates, limit, offset, isCorrelated, parameterIndex, newClaim);
     }
 
-    /** Returns {@code context} with the key parameters of {@link #claim} for the candidates {@code rows}. */
-    public StatementContext bindKeys(StatementContext context, List<Row> rows) {
+    /** Returns {@code context} with the key parameters of {@link #claim} for the candidates {@code rows}, whose locks have {@code lockIds}. */
+    public StatementContext bindKeys(StatementContext context, List<Row> rows, Collection<Long> lockIds) {
         int startIndex = Objects.requireNonNull(claim).keyParameterIndex();
         @Nullable
-        Object[] values = Arrays.copyOf(context.parameters().getValues(), startIndex + candidates.outputWidth());
-        for (int column = 0; column < candidates.outputWidth(); column++) {
-            int position = column;
-            values[startIndex + column] = Row.of(
-                    rows.stream().map(row -> row.get(position)).distinct().toArray());
+        Object[] values = Arrays.copyOf(context.parameters().getValues(), startIndex + candidates.outputWidth() + 1);
+        for (Target target : targets) {
+            for (int index = 0; index < target.keyColumns().size(); index++) {
+                values[startIndex + target.keyColumns().get(index)] = collectKeyValues(rows, target.tableId(), index);
+            }
         }
+        values[values.length - 1] = Row.of(lockIds.toArray());
         return context.withParameters(Row.of(values));
+    }
+
+    /** Returns the values that {@code rows} have for the key column at {@code keyIndex}, in all targets of the table {@code tableId}. */
+    private Row collectKeyValues(List<Row> rows, int tableId, int keyIndex) {
+        return Row.of(targets.stream()
+                .filter(target -> target.tableId() == tableId)
+                .flatMap(target ->
+                        rows.stream().map(row -> row.get(target.keyColumns().get(keyIndex))))
+                .distinct()
+                .toArray());
     }
 
     /** Returns {@code context} with values for the hidden parameters of this plan. */

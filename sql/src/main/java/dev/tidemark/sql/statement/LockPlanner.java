@@ -88,24 +88,34 @@ final class LockPlanner {
         if (!(findLockId(node, lock) instanceof Expression.Call lockId)) {
             return node;
         }
-        List<LockPlan.Target> targets = lock.targets().stream()
-                .filter(target -> lockId.arguments().getFirst() instanceof Expression.Constant tableId
-                        && Long.valueOf(target.tableId()).equals(tableId.value()))
-                .toList();
+        // The targets of a table that is joined with itself have the same values in their parameters.
+        LockPlan.Target target = lock.targets().stream()
+                .filter(other -> lockId.arguments().getFirst() instanceof Expression.Constant tableId
+                        && Long.valueOf(other.tableId()).equals(tableId.value()))
+                .findFirst()
+                .orElse(null);
+        if (target == null) {
+            return node;
+        }
         List<Expression> conditions = new ArrayList<>(List.of(node));
-        // The condition does not tell which target of a table that is joined with itself it belongs to.
-        for (int index = 0; targets.size() == 1 && index < lockId.arguments().size() - 1; index++) {
+        // These only select the access path: the columns of several keys can combine to another key.
+        for (int index = 0; index < lockId.arguments().size() - 1; index++) {
             Expression key = lockId.arguments().get(index + 1);
             if (!key.type().isArray()) {
-                int parameterIndex =
-                        keyParameterIndex + targets.getFirst().keyColumns().get(index);
-                conditions.add(new Expression.AnyComparison(
-                        ComparisonOperator.EQUAL,
-                        key,
-                        new Expression.Parameter(parameterIndex, key.type().toArrayType())));
+                conditions.add(createMembership(
+                        key, keyParameterIndex + target.keyColumns().get(index)));
             }
         }
+        conditions.add(
+                createMembership(lockId, keyParameterIndex + lock.candidates().outputWidth()));
         return Expressions.combineConjuncts(conditions);
+    }
+
+    private static Expression createMembership(Expression value, int arrayParameterIndex) {
+        return new Expression.AnyComparison(
+                ComparisonOperator.EQUAL,
+                value,
+                new Expression.Parameter(arrayParameterIndex, value.type().toArrayType()));
     }
 
     private LockPlan planLock(LockedRows locked) {

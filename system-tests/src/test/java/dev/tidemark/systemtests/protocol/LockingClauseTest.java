@@ -45,6 +45,7 @@ class LockingClauseTest extends ProtocolFixture {
                             session.runQuery(
                                     "CREATE TABLE keyless (id bigint); INSERT INTO keyless VALUES (0), (1);"
                                             + "CREATE TABLE wide (id int PRIMARY KEY, v int); INSERT INTO wide SELECT generate_series(1, 40000);"
+                                            + "CREATE TABLE bays (lane int, slot int, PRIMARY KEY (lane, slot)); INSERT INTO bays VALUES (1, 2), (2, 1);"
                                             + "CREATE TABLE claims (id bigint); CREATE VIEW open_rows AS SELECT id FROM t WHERE v >= 0;"
                                             + "CREATE MATERIALIZED VIEW stored_counts AS SELECT v, count(*) FROM t GROUP BY v;"
                                             + "CREATE MATERIALIZED VIEW stored_pairs AS SELECT id, sum(v) FROM t JOIN keyless USING (id) GROUP BY id"))
@@ -226,6 +227,10 @@ class LockingClauseTest extends ProtocolFixture {
             SELECT * FROM t WHERE id = (SELECT id FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) | INSERT INTO t VALUES (-1, 0) | false
             SELECT w.v FROM t JOIN wide w ON w.id = t.v + 1 ORDER BY t.id LIMIT 1 FOR UPDATE OF t SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
             SELECT w.v FROM t JOIN wide w ON w.id = t.v + 1 ORDER BY t.id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
+            SELECT b.v FROM t a JOIN t b ON b.id = a.id + 1 ORDER BY a.id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | false
+            SELECT b.v FROM t a JOIN t b ON b.id = a.id + 1 ORDER BY a.id LIMIT 1 FOR KEY SHARE SKIP LOCKED | UPDATE t SET v = 0 WHERE id = 1 | true
+            SELECT b.v FROM t a JOIN t b ON b.id = a.id + 1 WHERE a.id NOT IN (TABLE claims) ORDER BY a.id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO claims VALUES (0) | true
+            SELECT * FROM bays ORDER BY lane, slot LIMIT 2 FOR KEY SHARE SKIP LOCKED | INSERT INTO bays VALUES (1, 1) | false
             SELECT (SELECT count(*) FROM claims) FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO claims VALUES (5) | true
             SELECT id FROM t WHERE NOT EXISTS (SELECT FROM t u WHERE u.v = t.v AND u.id < t.id) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 3) | false
             SELECT id FROM t WHERE NOT EXISTS (SELECT FROM t u WHERE u.v = t.v AND u.id < t.id) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | INSERT INTO t VALUES (-1, 0) | true
