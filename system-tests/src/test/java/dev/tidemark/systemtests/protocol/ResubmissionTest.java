@@ -218,7 +218,14 @@ class ResubmissionTest extends ProtocolFixture {
             assertThat(client.runQuery("ROLLBACK AND CHAIN;" + UPDATE_ALL + "; COMMIT"))
                     .isEqualTo("C(ROLLBACK) C(UPDATE 2) C(COMMIT) Z(I)");
         }
+        assertThat(client.runQuery(begin)).endsWith("E(TM001) Z(E)");
+        assertThat(client.runQuery("COMMIT")).isEqualTo("C(ROLLBACK) Z(I)");
+        String laterBlock = "; COMMIT AND CHAIN;" + formatInsert(2) + "; COMMIT";
+        assertThat(client.runQuery(begin + laterBlock)).endsWith("E(TM004) Z(E)");
         assertThat(readTable()).isEqualTo("0=1 1=1");
+        assertThat(client.runQuery("ROLLBACK AND CHAIN;" + UPDATE_ALL + laterBlock))
+                .endsWith("C(UPDATE 2) C(COMMIT) C(INSERT 0 1) C(COMMIT) Z(I)");
+        assertThat(readTable()).isEqualTo("0=1 1=1 2=0");
     }
 
     @Test
@@ -232,8 +239,10 @@ class ResubmissionTest extends ProtocolFixture {
     }
 
     /** Few distinct statements make equal writes with different results common. */
-    @Test
-    void randomChainsReturnTheirFirstResults() {
+    /** With {@code hasDistinctTexts}, no two blocks share a write, so that every result is determined. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void randomChainsReturnTheirFirstResults(boolean hasDistinctTexts) {
         List<String> statements = List.of(
                 UPDATE_ALL,
                 UPDATE_ALL,
@@ -246,7 +255,6 @@ class ResubmissionTest extends ProtocolFixture {
                 "ROLLBACK AND CHAIN; SAVEPOINT a",
                 "COMMIT AND CHAIN; SAVEPOINT a");
         Random random = new Random(193);
-        int ambiguousCount = 0;
         client.runQuery(ATOMIC_MODE);
         for (int round = 0; round < 100; round++) {
             createId();
@@ -261,28 +269,57 @@ class ResubmissionTest extends ProtocolFixture {
                 if (responses.getLast().endsWith("Z(E)")) {
                     request.add(statements.get(6 + random.nextInt(2)));
                 } else if (responses.getLast().endsWith("Z(T)")) {
+                    long blockNumber = request.stream()
+                            .filter(sent -> sent.contains("CHAIN"))
+                            .count();
+                    String statement = request.size() < 14
+                            ? statements.get(random.nextInt(statements.size()))
+                            : UPDATE_ALL + "; COMMIT";
                     request.add(
-                            request.size() < 14
-                                    ? statements.get(random.nextInt(statements.size()))
-                                    : UPDATE_ALL + "; COMMIT");
+                            hasDistinctTexts ? statement.replaceFirst(" ", " /* " + blockNumber + " */ ") : statement);
                 }
             }
             String table = readTable();
             for (int index = 0; index < request.size(); index++) {
                 String response = client.runQuery(request.get(index));
-                if (response.equals("E(TM001) Z(E)") && client.getLastMessage().contains("rolled back before it")) {
-                    // The server cannot tell this write from an equal one that has committed with another row count.
-                    String write = request.get(index);
-                    assertThat(request.subList(index + 1, request.size())).anyMatch(later -> later.startsWith(write));
+                if (!hasDistinctTexts && response.equals("E(TM001) Z(E)") && isAmbiguous(request, responses, index)) {
                     client.runQuery("ROLLBACK");
-                    ambiguousCount++;
                     break;
                 }
                 assertThat(response).as("%s at %d", request, index).isEqualTo(responses.get(index));
             }
             assertThat(readTable()).isEqualTo(table);
         }
-        assertThat(ambiguousCount).isLessThan(40);
+    }
+
+    /** Returns whether the write at {@code index} is rolled back with its block, and the next block that commits has it with another row count. */
+    private static boolean isAmbiguous(List<String> request, List<String> responses, int index) {
+        String write = request.get(index);
+        boolean hasWrite = true;
+        boolean isRolledBack = false;
+        boolean differs = false;
+        boolean differsAtSavepoint = false;
+        for (int later = index + 1; later < request.size(); later++) {
+            String statement = request.get(later);
+            if (statement.startsWith("ROLLBACK AND CHAIN")) {
+                isRolledBack = true;
+                hasWrite = false;
+                differsAtSavepoint = false;
+            }
+            differs = statement.startsWith("ROLLBACK") ? differsAtSavepoint : differs;
+            differsAtSavepoint = statement.startsWith("SAVEPOINT") ? differs : differsAtSavepoint;
+            differs |=
+                    statement.startsWith(write) && !getTag(responses.get(later)).equals(getTag(responses.get(index)));
+            hasWrite |= statement.matches("(INSERT|UPDATE|DELETE) .*");
+            if (hasWrite && statement.contains("COMMIT")) {
+                break;
+            }
+        }
+        return isRolledBack && differs && responses.get(index).endsWith("Z(T)");
+    }
+
+    private static String getTag(String response) {
+        return response.substring(0, response.indexOf(')'));
     }
 
     @Test
