@@ -2,7 +2,6 @@ package dev.tidemark.systemtests.issues;
 
 import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
-import static dev.tidemark.systemtests.fixture.Queries.readLatestTimestamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
