@@ -40,6 +40,10 @@ public final class ExecutablePlan {
     private final @Nullable TableDefinition targetTable;
     private final List<TableDefinition> partTables;
     private final List<TableDefinition> writtenTables;
+
+    /** Those of {@link #writtenTables} that have a publication of only some operations. */
+    private final List<TableDefinition> partlyPublishedTables;
+
     private final @Nullable ReferenceRules referenceRules;
     private final boolean readsTables;
     private final Set<String> settingNames;
@@ -76,6 +80,9 @@ public final class ExecutablePlan {
                         Stream.ofNullable(targetTable),
                         partTables.stream(),
                         referenceRules == null ? Stream.empty() : referenceRules.getCascadeTables().stream())
+                .toList();
+        partlyPublishedTables = writtenTables.stream()
+                .filter(catalog.getPublications()::omitsOperations)
                 .toList();
         heapBytes = PlanFootprint.estimateHeapBytes(plan.source())
                 + (referenceRules == null ? 0 : referenceRules.estimateHeapBytes())
@@ -309,7 +316,14 @@ public final class ExecutablePlan {
     public boolean isEquivalent(ExecutablePlan other) {
         return plan.equals(other.plan)
                 && getUniqueConstraints().equals(other.getUniqueConstraints())
-                && ReferenceRules.areEquivalent(referenceRules, other.referenceRules);
+                && ReferenceRules.areEquivalent(referenceRules, other.referenceRules)
+                && other.partlyPublishedTables.stream().allMatch(this::recordsOperations);
+    }
+
+    /** Returns whether an evaluation of this plan keeps what {@link StatementOperations} needs for a partial publication of {@code table}. */
+    private boolean recordsOperations(TableDefinition table) {
+        return partlyPublishedTables.stream().anyMatch(published -> published.id() == table.id())
+                || !PossibleWrites.analyzePlan(this, table).mayChangeKey();
     }
 
     List<TableDefinition.UniqueConstraint> getUniqueConstraints() {

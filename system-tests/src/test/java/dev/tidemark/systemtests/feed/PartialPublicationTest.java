@@ -4,6 +4,7 @@ import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
@@ -198,6 +199,27 @@ class PartialPublicationTest {
         assertThat(readChanges("upserts")).containsExactly("U K2:null N-2:open");
         assertThat(readChanges("reloads")).containsExactly("I N7:new");
         assertThat(readChanges("everything")).containsExactly("D K2:null", "I N-2:open");
+    }
+
+    @Test
+    void keyChangeIsEvaluatedAgainOnceItsPublicationOmitsOperations() throws SQLException {
+        createDocks("PRIMARY KEY", 2, 0);
+        for (String name : List.of("inserts", "updates", "upserts", "reloads")) {
+            executeAll(writer, "ALTER PUBLICATION " + name + " SET (publish = 'insert, update, delete, truncate')");
+        }
+        String move = "UPDATE docks SET id = 9 WHERE id = 1";
+        try (Connection other = DriverManager.getConnection(url + "&options=-c%20tidemark.pipeline_mode=atomic");
+                Connection administrator = DriverManager.getConnection(url)) {
+            executeAll(writer, "BEGIN", move);
+            executeAll(other, "BEGIN", "UPDATE docks SET note = 'busy' WHERE id = 2");
+            executeAll(administrator, "ALTER PUBLICATION upserts SET (publish = 'insert, update')");
+
+            assertThatThrownBy(() -> executeAll(writer, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
+            executeAll(writer, move);
+            executeAll(other, "COMMIT");
+        }
+
+        assertThat(readChanges("upserts")).containsExactly("U K1:null N9:open");
     }
 
     @ParameterizedTest
