@@ -7,6 +7,7 @@ import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.upgrade.view.PlannedViews;
 import dev.tidemark.upgrade.view.ViewUpgrade;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +18,16 @@ public final class CatalogUpgrade {
 
     /** Returns the catalog of a backup at {@code targetVersion}. No backup up to release 0.4.0 shows that its cluster never ran 0.2.0. */
     public static Catalog upgradeBackup(Catalog saved, int targetVersion, SystemCatalog systemCatalog) {
-        return upgradeCatalog(saved, true, targetVersion, systemCatalog);
+        return upgradeCatalog(saved, true, targetVersion, systemCatalog, new PlannedViews(saved.nextId()));
     }
 
     /** {@code ranRelease2} is whether the cluster may have run a release up to 0.2.0. */
     static Catalog upgradeCatalog(
-            Catalog catalog, boolean ranRelease2, int targetVersion, SystemCatalog systemCatalog) {
+            Catalog catalog,
+            boolean ranRelease2,
+            int targetVersion,
+            SystemCatalog systemCatalog,
+            PlannedViews plannedViews) {
         Catalog upgraded = catalog.withClusterVersion(targetVersion);
         if (!catalog.hasReached(ClusterVersion.V0_5)) {
             upgraded = RoundedDefaults.upgradeDefaults(upgraded, ranRelease2);
@@ -31,10 +36,13 @@ public final class CatalogUpgrade {
             upgraded = RoundedDefaults.markTruncatedTexts(
                     upgraded, ranRelease2 && !catalog.hasReached(ClusterVersion.V0_5));
         }
+        if (!catalog.hasReached(ClusterVersion.V0_6) && upgraded.hasReached(ClusterVersion.V0_6)) {
+            upgraded = AmbiguousTimes.widenChecks(upgraded);
+        }
         if (AmbiguousUsers.mayAffectCatalog(catalog)) {
             upgraded = AmbiguousUsers.guardCalls(upgraded);
         }
-        return ViewUpgrade.upgradeViews(upgraded, systemCatalog);
+        return ViewUpgrade.upgradeViews(upgraded, systemCatalog, plannedViews);
     }
 
     /** Returns what an operator must do before the views and defaults of {@code catalog} can all be used. */

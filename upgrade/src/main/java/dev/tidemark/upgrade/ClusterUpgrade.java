@@ -3,6 +3,7 @@ package dev.tidemark.upgrade;
 import dev.tidemark.commit.control.ControlProtocol;
 import dev.tidemark.commit.format.ControlRecord;
 import dev.tidemark.commit.format.ControlRecord.DataUpgraded;
+import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.ClusterVersion;
@@ -15,6 +16,7 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.gateway.coordinator.ClusterCoordinator;
 import dev.tidemark.gateway.coordinator.SystemWrites;
 import dev.tidemark.gateway.settings.Setting;
+import dev.tidemark.gateway.statement.CatalogChange;
 import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.view.PeriodicTask;
@@ -34,13 +36,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Raises the cluster to the highest version that all nodes support: on an operator's command, or by itself if this release cannot serve
  * at the cluster's version. Then every gateway tries, and each step may be repeated, except the
- * last: one change of the catalog, which converts the definitions and raises the version. It commits only over the catalog that it was
- * computed from, so exactly one gateway succeeds. Below {@link Catalog#isUpgraded}, gateways admit no clients and maintain no views.
+ * last: one change of the catalog, which converts the definitions and raises the version. It commits only over a catalog of the earlier
+ * version, so exactly one gateway succeeds. Below {@link Catalog#isUpgraded}, gateways admit no clients and maintain no views.
  */
 public final class ClusterUpgrade implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterUpgrade.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final long CALL_TIMEOUT_MILLIS = 5_000;
+    private static final int MAX_SKIPPED_ID_COUNT = 1 << 20;
 
     private final ClusterCoordinator coordinator;
     private final LeaderClient leader;
@@ -48,6 +51,9 @@ public final class ClusterUpgrade implements AutoCloseable {
     private final PeriodicTask task = new PeriodicTask("cluster-upgrade");
     private final Cancellation cancellation = task.getCancellation();
     private final UniqueKeyRepair uniqueKeyRepair;
+
+    /** How many ids DDL may use during the next attempt. Each failed one doubles it. */
+    private int skippedIdCount = 4_096;
 
     private ClusterUpgrade(ClusterCoordinator coordinator, LeaderClient leader, SystemCatalog systemCatalog) {
         this.coordinator = coordinator;
@@ -79,7 +85,7 @@ public final class ClusterUpgrade implements AutoCloseable {
         return upgrade;
     }
 
-    /** Returns the version that the cluster has afterwards. It starts again if DDL commits first. */
+    /** Returns the version that the cluster has afterwards. It follows DDL that commits first. */
     public static int raiseVersion(ClusterCoordinator coordinator, LeaderClient leader, SystemCatalog systemCatalog) {
         try (ClusterUpgrade upgrade = new ClusterUpgrade(coordinator, leader, systemCatalog)) {
             Catalog catalog;
@@ -113,7 +119,11 @@ public final class ClusterUpgrade implements AutoCloseable {
                 writes = prepareOutcomeInsertion(outcomes.convertTimedOutcomes());
             }
         }
-        commitCatalog(CatalogUpgrade.upgradeCatalog(catalog, ranRelease2, targetVersion, systemCatalog), writes);
+        commitRaise(
+                new VersionRaise(
+                        catalog, ranRelease2, targetVersion, systemCatalog, catalog.isUpgraded() ? skippedIdCount : 0),
+                writes);
+        skippedIdCount = Math.min(2 * skippedIdCount, MAX_SKIPPED_ID_COUNT);
         return true;
     }
 
@@ -155,12 +165,15 @@ public final class ClusterUpgrade implements AutoCloseable {
                 UpdateCursor.of(rows.stream().map(row -> new Update(row, 1)).toList())));
     }
 
-    private void commitCatalog(Catalog upgraded, List<Statement> writes) {
+    private void commitRaise(VersionRaise raise, List<Statement> writes) {
         CommitReport report = coordinator.changeCatalog(
-                upgraded.withNextVersion(),
-                writes,
-                new TransactionId.Session("upgrade-" + UUID.randomUUID(), 1),
-                0,
+                new CatalogChange(
+                        raise.getCatalog(),
+                        writes,
+                        new TransactionId.Session("upgrade-" + UUID.randomUUID(), 1),
+                        OutcomeSignature.createForDefinition(0, List.of(), 0),
+                        raise::rebaseOnto,
+                        null),
                 cancellation);
         if (report == null) {
             return;
@@ -168,8 +181,8 @@ public final class ClusterUpgrade implements AutoCloseable {
         if (report.error() != null) {
             throw report.error().toException();
         }
-        LOG.info("raised the cluster version to {}", upgraded.clusterVersion());
-        CatalogUpgrade.listWarnings(upgraded).forEach(LOG::warn);
+        LOG.info("raised the cluster version to {}", raise.getCatalog().clusterVersion());
+        CatalogUpgrade.listWarnings(raise.getCatalog()).forEach(LOG::warn);
     }
 
     private <R> R callLeader(Endpoint<Empty, R> endpoint) {

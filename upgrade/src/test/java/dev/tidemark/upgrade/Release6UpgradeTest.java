@@ -1,18 +1,23 @@
 package dev.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.TableDefinition;
+import dev.tidemark.sql.catalog.TypeDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
+import dev.tidemark.sql.statement.Action;
 import dev.tidemark.sql.statement.PlannerFixture;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +131,114 @@ class Release6UpgradeTest {
         assertThat(ExpressionCompiler.compile(check.left())
                         .evaluate(Row.of(input), new StatementContext(Row.EMPTY, 0, 0, Map.of("timezone", "UTC"))))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void raiseFollowsDdlWithoutPlanningUnchangedViewsAgain() {
+        PlannerFixture fixture = new PlannerFixture();
+        fixture.setCatalog(createCatalog(
+                "CREATE MATERIALIZED VIEW totals AS SELECT id, count(*) FROM notes GROUP BY ROLLUP (id);"
+                        + "CREATE VIEW reader AS TABLE totals; CREATE VIEW dropped AS TABLE totals;"
+                        + "CREATE VIEW replaced AS SELECT id FROM notes GROUP BY ROLLUP (id)",
+                true));
+        VersionRaise raise = new VersionRaise(
+                fixture.getCatalog(), false, ClusterVersion.V0_6.getNumber(), new SystemCatalog(List.of()), 50);
+        Catalog first = raise.getCatalog();
+        Catalog latest = fixture.applyDdl(
+                        "CREATE TABLE staging (id int); ALTER TABLE notes ADD page int; DROP VIEW dropped;"
+                                + "CREATE OR REPLACE VIEW replaced AS SELECT id, page FROM notes GROUP BY CUBE (id, page);"
+                                + "CREATE MATERIALIZED VIEW added AS SELECT count(*) FROM totals")
+                .getCatalog();
+
+        Catalog rebased = raise.rebaseOnto(latest).orElseThrow();
+
+        assertThat(rebased.version()).isEqualTo(latest.version() + 1);
+        assertThat(rebased.views().keySet()).isEqualTo(latest.views().keySet());
+        assertThat(rebased.views().values())
+                .allMatch(view -> view.planningError() == null && view.plannerVersion() == 2);
+        assertThat(findView(rebased, "reader").plan())
+                .isSameAs(findView(first, "reader").plan());
+        assertThat(findView(rebased, "replaced").columnNames()).containsExactly("id", "page");
+        assertThat(rebased.views().values().stream()
+                        .flatMap(view -> view.listFragments().stream())
+                        .map(fragment -> fragment.table().id()))
+                .doesNotHaveDuplicates()
+                .allMatch(id -> id >= latest.nextId() && id < rebased.nextId());
+        assertThat(raise.rebaseOnto(rebased)).isEmpty();
+        assertThat(raise.rebaseOnto(latest.withDefinitions(latest.nextId() + 50, latest.tables(), latest.views())))
+                .isEmpty();
+        fixture.setCatalog(rebased);
+        assertThat(fixture.explainStatement("SELECT * FROM added, reader, staging"))
+                .contains("added");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            running                                                  | true
+            stored                                                   | true
+            (SELECT id FROM running)                                 | true
+            (SELECT id, sum(weight) OVER (ORDER BY id) FROM notes)   | true
+            (SELECT 1, id, count(*) FROM notes GROUP BY CUBE (1, 2)) | true
+            (SELECT id, rank() OVER (ORDER BY id) FROM notes)        | false
+            ids                                                      | false
+            """)
+    void subscriptionResumesAcrossTheRaiseOnlyWithTheSameMeaning(String source, boolean isRefused) {
+        String query = "SELECT id, sum(weight) OVER (ORDER BY id) FROM notes;";
+        Catalog stored = createCatalog(
+                "CREATE VIEW running AS " + query + "CREATE MATERIALIZED VIEW stored AS " + query
+                        + "CREATE VIEW ids AS SELECT id FROM notes",
+                true);
+        Catalog raised = RetiredNames.recordChange(stored, upgrade(stored), 100, 0);
+        PlannerFixture fixture = new PlannerFixture();
+        fixture.setCatalog(raised);
+        Action.Subscribe action =
+                (Action.Subscribe) fixture.planStatement("SUBSCRIBE " + source + " WITH (snapshot false) AS OF 99")
+                        .action();
+
+        RetiredNames.checkDefinedAt(raised, action.usedColumns(), 100);
+        Throwable error = catchThrowable(() -> RetiredNames.checkDefinedAt(raised, action.usedColumns(), 99));
+
+        assertThat(error instanceof SqlException refusal ? refusal.getState() : error)
+                .isEqualTo(isRefused ? SqlState.SNAPSHOT_TOO_OLD : null);
+    }
+
+    @Test
+    void groupingSetsDoNotResumeWhileGatewaysMayBindThemDifferently() {
+        PlannerFixture fixture = new PlannerFixture();
+        fixture.setCatalog(createCatalog("CREATE VIEW ids AS SELECT id FROM notes", true));
+
+        assertThat(fixture.describeError(
+                        "SUBSCRIBE (SELECT id FROM notes GROUP BY ROLLUP (id)) WITH (snapshot false) AS OF 99"))
+                .contains("72000");
+    }
+
+    /** The transaction starts at 10, and the statement at 20. */
+    @ParameterizedTest
+    @CsvSource({
+        "<= clock_timestamp(), 20, true",
+        "<= clock_timestamp(), 21, false",
+        ">= now(), 10, true",
+        ">= now(), 9, false"
+    })
+    void checkOfRelease5AcceptsBothMeaningsOfTheCurrentTime(String test, long micros, boolean isAccepted) {
+        Catalog upgraded = upgrade(createCatalog(
+                "CREATE DOMAIN moment AS timestamptz CHECK (VALUE %s); CREATE TABLE scans (seen moment CHECK (seen %1$s))"
+                        .formatted(test),
+                true));
+        PlannerFixture fixture = new PlannerFixture();
+        fixture.setCatalog(upgraded);
+        TableDefinition table = fixture.getTable("scans");
+        TypeDefinition.Domain domain =
+                Objects.requireNonNull(table.columns().getFirst().domain());
+
+        assertThat(upgraded.types().get(domain.id())).isEqualTo(domain);
+        for (TableDefinition.CheckConstraint check :
+                List.of(table.checks().getFirst(), domain.checks().getFirst())) {
+            assertThat(ExpressionCompiler.compile(check.predicate())
+                            .evaluate(Row.of(micros), new StatementContext(Row.EMPTY, 20, 0, Map.of(), 10)))
+                    .isEqualTo(isAccepted);
+        }
+        assertThat(upgrade(upgraded)).isEqualTo(upgraded);
     }
 
     private static Object evaluateAs(String currentUser, Expression expression) {

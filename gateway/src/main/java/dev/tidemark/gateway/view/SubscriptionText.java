@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
  */
 final class SubscriptionText {
     private final Function<Catalog, PlannedStatement> planner;
+    private final int clusterVersion;
 
     /** The latest plan that means what the running one does. */
     private Plan plan;
@@ -37,6 +38,7 @@ final class SubscriptionText {
 
     SubscriptionText(Subscription.Request request) {
         planner = request.planner();
+        clusterVersion = request.catalog().clusterVersion();
         plan = request.plan();
         meanings = resolveNames(request.catalog(), request.namedColumns());
         namedColumns = request.namedColumns();
@@ -64,7 +66,10 @@ final class SubscriptionText {
                 action.dependsOnColumnLists() && !planned.namedColumns().equals(namedColumns);
         Map<RetiredNames.Name, Integer> currentMeanings = resolveNames(current, planned.namedColumns());
         MapDifference<RetiredNames.Name, Integer> names = Maps.difference(meanings, currentMeanings);
-        if (!planned.namedColumns().keySet().equals(namedColumns.keySet())
+        boolean isRevised = current.clusterVersion() != clusterVersion
+                && action.usedColumns().containsKey(RetiredNames.REVISED_SQL_ID);
+        if (isRevised
+                || !planned.namedColumns().keySet().equals(namedColumns.keySet())
                 || !names.entriesDiffering().isEmpty()
                 || ((usesOtherColumns || !names.entriesOnlyOnLeft().isEmpty())
                         && (!PlanTerms.haveSameTerms(plan, action.plan())

@@ -33,6 +33,8 @@ public final class SchemaTracker implements RelationResolver {
     private final Set<Integer> typeIds = new TreeSet<>();
 
     private boolean readsTypes;
+    private boolean usesRevisedFunction;
+    private boolean hasGroupingSets;
     private int castCount;
     private boolean looksUpNames;
 
@@ -66,8 +68,22 @@ public final class SchemaTracker implements RelationResolver {
     }
 
     @Override
-    public boolean hasReached(ClusterVersion version) {
-        return catalog.hasReached(version);
+    public boolean selectsRevisedFunction() {
+        usesRevisedFunction = true;
+        return catalog.hasReached(ClusterVersion.V0_6);
+    }
+
+    void noteGroupingSets() {
+        hasGroupingSets = true;
+    }
+
+    public boolean hasGroupingSets() {
+        return hasGroupingSets;
+    }
+
+    /** Returns whether release 0.5.0 may give the text of the statement other results. */
+    public boolean usesRevisedSql() {
+        return usesRevisedFunction || hasGroupingSets;
     }
 
     @Override

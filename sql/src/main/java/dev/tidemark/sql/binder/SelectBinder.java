@@ -47,6 +47,9 @@ final class SelectBinder {
         deferred = new DeferredColumns(context);
         repeatedKeys = new RepeatedKeys(deferred);
         hasGroupingSets = select.groupBy() != null && select.groupBy().stream().anyMatch(GroupingSets::isConstruct);
+        if (hasGroupingSets) {
+            context.getSchemaTracker().noteGroupingSets();
+        }
         FromBinder.Source from = new FromBinder(context, outer).bindFromList(select.from());
         source = hasGroupingSets ? GroupingSets.separateFields(context.getPlanning(), from) : from;
         scope = outer.createChild(source.fields());

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.binder;
 
-import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -223,7 +222,7 @@ final class Windows {
 
     /** Returns the name of the latest version of {@code function} that all nodes have. */
     private String selectVersion(String function) {
-        return context.getCatalog().hasReached(ClusterVersion.V0_6) ? function + "#2" : function;
+        return context.getSchemaTracker().selectsRevisedFunction() ? function + "#2" : function;
     }
 
     /** Adds {@code function} of {@code argument}, which becomes NULL for the rows that {@code aggregate} skips. */

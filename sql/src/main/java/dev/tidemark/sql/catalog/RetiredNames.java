@@ -2,6 +2,7 @@ package dev.tidemark.sql.catalog;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ public final class RetiredNames {
     /** The same for a text that depends on that list, although its plan stays valid when the list changes. */
     public static final int INITIAL_COLUMN_LIST_POSITION = -2;
 
+    /** Among the relations that a subscription uses, stands for SQL whose results {@link ClusterVersion#V0_6} has changed. */
+    public static final int REVISED_SQL_ID = Integer.MAX_VALUE;
+
     /** No identifier is empty. */
     private static final String COLUMN_LIST_NAME = "";
 
@@ -37,6 +41,10 @@ public final class RetiredNames {
     public static Catalog recordChange(Catalog previous, Catalog changed, long timestamp, long since) {
         Map<Name, Long> retired = new LinkedHashMap<>(previous.retiredNames());
         retired.values().removeIf(retiredTimestamp -> retiredTimestamp <= since);
+        boolean isRaise = !previous.hasReached(ClusterVersion.V0_6) && changed.hasReached(ClusterVersion.V0_6);
+        if (isRaise && !previous.isUnused()) {
+            retired.put(toDefinitionName(REVISED_SQL_ID, COLUMN_LIST_POSITION), timestamp);
+        }
         for (TableDefinition table : previous.tables().values()) {
             if (table.kind() == TableKind.BASE) {
                 listRetiredNames(table, changed.tables().get(table.id())).forEach(name -> retired.put(name, timestamp));
@@ -60,7 +68,12 @@ public final class RetiredNames {
         for (ViewDefinition view : changed.views().values()) {
             ViewDefinition earlier = previous.views().get(view.id());
             Name name = new Name(NO_TABLE, view.name());
-            if (earlier == null) {
+            // The raise may give a view other rows. Releases up to 0.3.0 have no planner version, and all their views
+            // are replaced.
+            if (earlier == null
+                    || (isRaise
+                            && earlier.plannerVersion() > 0
+                            && !earlier.plan().equals(view.plan()))) {
                 retired.put(toDefinitionName(view.id(), COLUMN_LIST_POSITION), timestamp);
             }
             if (earlier != null && !earlier.name().equals(view.name())) {
@@ -174,7 +187,7 @@ public final class RetiredNames {
                 if (timestamp < definedTimestamp) {
                     throw new SqlException(
                             SqlState.SNAPSHOT_TOO_OLD,
-                            "cannot resume at timestamp %d without a snapshot: a view or column of the query was added, dropped or given another type at timestamp %d"
+                            "cannot resume at timestamp %d without a snapshot: a view or column of the query was added, dropped or given another type or meaning at timestamp %d"
                                     .formatted(timestamp, definedTimestamp));
                 }
             }

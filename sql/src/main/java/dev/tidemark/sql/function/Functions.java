@@ -1,6 +1,5 @@
 package dev.tidemark.sql.function;
 
-import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
@@ -158,7 +157,7 @@ public final class Functions {
         }
         if (type.equals(SqlType.of(TypeKind.CHAR))
                 && TypeCategory.getCategory(source) == TypeCategory.STRING
-                && relations.hasReached(ClusterVersion.V0_6)) {
+                && relations.selectsRevisedFunction()) {
             return new Expression.Call(
                     SystemFunctions.TO_CHAR, List.of(castExpression(operand, SqlType.TEXT, context)), type);
         }

@@ -20,8 +20,9 @@ public interface RelationResolver {
         return getTypeCatalog().selectStatementStart();
     }
 
-    default boolean hasReached(ClusterVersion version) {
-        return getTypeCatalog().hasReached(version);
+    /** Reports a call of a function that cluster version 6 has replaced, and returns whether it gets the new one. */
+    default boolean selectsRevisedFunction() {
+        return getTypeCatalog().hasReached(ClusterVersion.V0_6);
     }
 
     /** Reports the OID to which a literal has resolved. */

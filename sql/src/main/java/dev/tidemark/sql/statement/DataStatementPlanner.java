@@ -1,6 +1,7 @@
 package dev.tidemark.sql.statement;
 
 import com.google.common.collect.Maps;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.core.SqlType;
@@ -172,6 +173,10 @@ final class DataStatementPlanner {
                 if (context.getSchemaTracker().hasImplicitColumns()) {
                     usedColumns.values().forEach(positions -> positions.add(RetiredNames.INITIAL_COLUMN_LIST_POSITION));
                 }
+                if (context.getSchemaTracker().usesRevisedSql()) {
+                    usedColumns.put(RetiredNames.REVISED_SQL_ID, Set.of());
+                }
+                checkMayResume(subscribe);
                 yield new Action.Subscribe(
                         plan,
                         context.getCatalog(),
@@ -184,6 +189,18 @@ final class DataStatementPlanner {
                         subscribe.slotName());
             }
         };
+    }
+
+    /** A gateway of release 0.5.0 binds grouping sets differently, and may have sent the earlier rows. */
+    private void checkMayResume(DataStatement.Subscribe subscribe) {
+        if (!subscribe.snapshot()
+                && subscribe.asOf() != null
+                && context.getSchemaTracker().hasGroupingSets()
+                && !context.getCatalog().hasReached(ClusterVersion.V0_6)) {
+            throw new SqlException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "cannot resume a query with grouping sets without a snapshot until the cluster version is raised");
+        }
     }
 
     private Action planSetConstraints(DataStatement.SetConstraints set) {

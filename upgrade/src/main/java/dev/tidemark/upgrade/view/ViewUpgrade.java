@@ -1,5 +1,6 @@
 package dev.tidemark.upgrade.view;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Streams;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.sql.binder.SystemCatalog;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,6 +34,7 @@ public final class ViewUpgrade {
     private final Catalog original;
     private final SystemCatalog systemCatalog;
     private final Map<Integer, ViewDefinition> views;
+    private final PlannedViews plannedViews;
     private final int plannerVersion;
     private final Set<Integer> visitedViewIds = new HashSet<>();
     private final Set<Integer> replacedViewIds = new HashSet<>();
@@ -42,17 +45,27 @@ public final class ViewUpgrade {
 
     private int nextId;
 
-    private ViewUpgrade(Catalog original, SystemCatalog systemCatalog) {
+    private ViewUpgrade(Catalog original, SystemCatalog systemCatalog, PlannedViews plannedViews) {
+        this.plannedViews = plannedViews;
         this.original = original;
         this.systemCatalog = systemCatalog;
         views = new TreeMap<>(original.views());
-        nextId = original.nextId();
+        nextId = plannedViews.getNextId();
         plannerVersion = ViewDefinition.getPlannerVersion(original);
     }
 
     /** Returns {@code catalog} with current views. A view that cannot be planned has a {@link ViewDefinition#planningError} in it. */
     public static Catalog upgradeViews(Catalog catalog, SystemCatalog systemCatalog) {
-        ViewUpgrade upgrade = new ViewUpgrade(catalog, systemCatalog);
+        return upgradeViews(catalog, systemCatalog, new PlannedViews(catalog.nextId()));
+    }
+
+    /** The same, with the views of {@code plannedViews} that are still valid. It adds the others there. */
+    public static Catalog upgradeViews(Catalog catalog, SystemCatalog systemCatalog, PlannedViews plannedViews) {
+        Preconditions.checkArgument(
+                catalog.nextId() <= plannedViews.getFirstId(),
+                "the catalog has used the id %s",
+                plannedViews.getFirstId());
+        ViewUpgrade upgrade = new ViewUpgrade(catalog, systemCatalog, plannedViews);
         new TreeSet<>(catalog.views().keySet()).forEach(upgrade::upgradeView);
         return upgrade.replacedViewIds.isEmpty()
                 ? catalog
@@ -76,7 +89,7 @@ public final class ViewUpgrade {
                             fragment.table().id(), fragment.table().id()));
             return;
         }
-        ViewDefinition view = planView(stored).withPlannerVersion(plannerVersion);
+        ViewDefinition view = findOrPlanView(stored);
         views.put(id, view);
         replacedViewIds.add(id);
         List<Integer> storedIds = listFragmentIds(stored);
@@ -86,6 +99,26 @@ public final class ViewUpgrade {
         } else if (!changedViewIds.contains(id)) {
             Streams.forEachPair(storedIds.stream(), newIds.stream(), newFragmentIds::put);
         }
+    }
+
+    private ViewDefinition findOrPlanView(ViewDefinition stored) {
+        List<Object> inputs = new ArrayList<>(List.of(stored));
+        for (int id : stored.dependencyIds()) {
+            // DDL that a view permits leaves its plan valid. Without a creation, the plan is inferred from the tables.
+            Object input = views.containsKey(id) || stored.creation() != null
+                    ? views.get(id)
+                    : original.tables().get(id);
+            inputs.add(Optional.ofNullable(input));
+        }
+        PlannedViews.Entry entry = plannedViews.findEntry(stored.id(), inputs);
+        if (entry == null) {
+            ViewDefinition view = planView(stored).withPlannerVersion(plannerVersion);
+            entry = new PlannedViews.Entry(inputs, view, changedViewIds.contains(stored.id()));
+            plannedViews.putEntry(entry, nextId);
+        } else if (entry.isChanged()) {
+            changedViewIds.add(stored.id());
+        }
+        return entry.view();
     }
 
     /** A view that an earlier upgrade could not plan has lost its plan, and with it the evidence of its meaning. */
