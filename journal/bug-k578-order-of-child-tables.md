@@ -11,3 +11,7 @@
 **Cost.** One pass over the ids for each new catalog.
 
 **Test.** `ReferenceOrderTest`.
+
+**A second cause.** A developer, a model, ran 36 statements before and after 8 unrelated changes. Every block with `to_regclass`, a cast to `regclass`, `to_regtype` or `format_type` got 40001 if such DDL
+preceded its COMMIT. The name is a parameter, so the plan holds the list of all names. Two plans that differ are now compared again with the results of those look-ups in place of the lists.
+That costs nothing unless the plans differ. `LaterDefinitionTest.laterDdlFailsOnlyTheLookUpsThatItChanges` shows it. [K1020](bug-k1020-look-up-by-column.md) remains.

@@ -14,4 +14,5 @@ A gateway that binds a text to another plan of existing operators makes no repli
 | Unused columns of record functions, `least` of `json`, comparisons with `oid`, generated names (K546) | Binder and DDL, existing operators | Safe |
 | RENAME CONSTRAINT after SET CONSTRAINTS (K546) | A new component | Gated |
 | Dates, `"char"` and `date_trunc` (K546) | Existing identifiers | **Diverged**: [K1140](bug-k1140-casts-changed-under-old-identifiers.md) |
+| All changed results, for a subscription that resumes | Its subscriber holds rows of the earlier meaning | **Diverged**: [K1142](bug-k1142-subscription-resumes-across-raise.md) |
 | Zones in generated columns and indexes, `nextval` as a key (K583) | Existing operators | Safe. A gateway of 0.5.0 cannot match a conflict target with the WHERE of such an index |

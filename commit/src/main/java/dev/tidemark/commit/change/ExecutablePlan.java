@@ -19,6 +19,8 @@ import dev.tidemark.sql.catalog.TableKind;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
+import dev.tidemark.sql.expression.StatementContext;
+import dev.tidemark.sql.function.ObjectIdentifiers;
 import dev.tidemark.sql.plan.AggregateLayout;
 import dev.tidemark.sql.plan.LinearPlan;
 import dev.tidemark.sql.plan.Plan;
@@ -314,8 +316,20 @@ public final class ExecutablePlan {
 
     /** Returns whether a change set computed with this plan is also one of {@code other}, which is from a later catalog. */
     public boolean isEquivalent(ExecutablePlan other) {
-        return plan.equals(other.plan)
-                && getUniqueConstraints().equals(other.getUniqueConstraints())
+        return plan.equals(other.plan) && hasSameConstraints(other);
+    }
+
+    /** The same for one execution with {@code context}. The plans may differ in the names that it does not look up. */
+    public boolean isEquivalent(ExecutablePlan other, StatementContext context) {
+        return resolveLookUps(context).equals(other.resolveLookUps(context)) && hasSameConstraints(other);
+    }
+
+    private StatementPlan resolveLookUps(StatementContext context) {
+        return plan.withSource(ObjectIdentifiers.resolveLookUps(plan.source(), context));
+    }
+
+    private boolean hasSameConstraints(ExecutablePlan other) {
+        return getUniqueConstraints().equals(other.getUniqueConstraints())
                 && ReferenceRules.areEquivalent(referenceRules, other.referenceRules)
                 && other.partlyPublishedTables.stream().allMatch(this::recordsOperations);
     }

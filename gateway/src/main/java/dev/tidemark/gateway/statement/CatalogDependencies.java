@@ -5,6 +5,7 @@ import dev.tidemark.core.SqlError;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class CatalogDependencies {
     /** Each failure retains its statement, of which not all is counted. */
     private static final int MAX_FAILURE_COUNT = 64;
 
-    private final Map<ExecutablePlan, Function<Catalog, ExecutablePlan>> planners = new IdentityHashMap<>(0);
+    private final Map<ExecutablePlan, Dependency> planners = new IdentityHashMap<>(0);
     private final List<PlanningError> planningErrors = new ArrayList<>(0);
     private int failureCount;
     private @Nullable Function<Catalog, ?> lastPlanner;
@@ -30,9 +31,21 @@ public final class CatalogDependencies {
 
     private record PlanningError(SqlError error, Function<Catalog, ?> planner) {}
 
-    public static boolean hasSamePlan(ExecutablePlan plan, Function<Catalog, ExecutablePlan> planner, Catalog catalog) {
+    /** {@code context} is that of the only execution of {@code plan} that matters, or null if there are several. */
+    private record Dependency(
+            Function<Catalog, ExecutablePlan> planner,
+            @Nullable StatementContext context) {}
+
+    /** Returns whether {@code statement}, which has run {@code plan}, would do the same under {@code catalog}. */
+    public static boolean hasSamePlan(ExecutablePlan plan, Statement statement, Catalog catalog) {
+        return hasSamePlan(plan, new Dependency(statement.planner(), statement.context()), catalog);
+    }
+
+    private static boolean hasSamePlan(ExecutablePlan plan, Dependency dependency, Catalog catalog) {
         try {
-            return plan.isEquivalent(planner.apply(catalog));
+            ExecutablePlan later = dependency.planner().apply(catalog);
+            return plan.isEquivalent(later)
+                    || (dependency.context() instanceof StatementContext context && plan.isEquivalent(later, context));
         } catch (SqlException e) {
             return false;
         }
@@ -47,22 +60,32 @@ public final class CatalogDependencies {
         }
     }
 
-    public void addPlan(ExecutablePlan plan, Function<Catalog, ExecutablePlan> planner) {
-        if (planners.putIfAbsent(plan, planner) == null) {
-            lastPlanner = planner;
+    public void addPlan(ExecutablePlan plan, Statement statement) {
+        if (!tryAddExecution(plan, statement)) {
+            planners.put(plan, new Dependency(statement.planner(), statement.context()));
+            lastPlanner = statement.planner();
         }
     }
 
-    /** Adds {@code plan} of a statement that there is no memory to retain. */
-    public void addUnretainedPlan(ExecutablePlan plan) {
-        incomplete |= !planners.containsKey(plan);
+    /** Adds {@code plan} of {@code statement}, which there is no memory to retain. */
+    public void addUnretainedPlan(ExecutablePlan plan, Statement statement) {
+        incomplete |= !tryAddExecution(plan, statement);
     }
 
-    /** Adds {@code plan} of a statement that fails at every timestamp. */
-    public void addFailingPlan(ExecutablePlan plan, Function<Catalog, ExecutablePlan> planner) {
-        if (!planners.containsKey(plan) && tryCountFailure(planner)) {
-            addPlan(plan, planner);
+    /** Adds {@code plan} of {@code statement}, which fails at every timestamp. */
+    public void addFailingPlan(ExecutablePlan plan, Statement statement) {
+        if (!tryAddExecution(plan, statement) && tryCountFailure(statement.planner())) {
+            addPlan(plan, statement);
         }
+    }
+
+    /** Returns false if {@code plan} has not been added. */
+    private boolean tryAddExecution(ExecutablePlan plan, Statement statement) {
+        Dependency known = planners.get(plan);
+        if (known != null && !statement.context().equals(known.context())) {
+            planners.put(plan, new Dependency(known.planner(), null));
+        }
+        return known != null;
     }
 
     public void addPlanningError(SqlError error, Function<Catalog, ?> planner) {

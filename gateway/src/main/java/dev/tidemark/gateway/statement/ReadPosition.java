@@ -23,7 +23,7 @@ public record ReadPosition(int writeCount, @Nullable RetainedSource retainedSour
     /** Returns the plan of {@code query} under {@code catalog}, which must also hold at a commit under {@code commitCatalog}. */
     public ExecutablePlan planQuery(Statement query, Catalog catalog, Catalog commitCatalog) {
         ExecutablePlan plan = query.planner().apply(catalog);
-        if (commitTimestamp != 0 && !CatalogDependencies.hasSamePlan(plan, query.planner(), commitCatalog)) {
+        if (commitTimestamp != 0 && !CatalogDependencies.hasSamePlan(plan, query, commitCatalog)) {
             throw new PlanChangedException().toError().toException();
         }
         return plan;

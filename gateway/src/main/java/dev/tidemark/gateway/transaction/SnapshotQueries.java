@@ -185,9 +185,9 @@ final class SnapshotQueries {
 
     private void retainPlan(StepEvaluator evaluator, Statement statement, ExecutablePlan plan, boolean mayRetain) {
         if (mayRetain && retained.tryRetainQuery(statement, plan, false)) {
-            evaluator.getDependencies().addPlan(plan, statement.planner());
+            evaluator.getDependencies().addPlan(plan, statement);
         } else {
-            evaluator.getDependencies().addUnretainedPlan(plan);
+            evaluator.getDependencies().addUnretainedPlan(plan, statement);
         }
     }
 

@@ -242,7 +242,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         // Timeouts and resource errors do not follow from the catalog either.
         if (!error.state().isRetryable() && !UNVALIDATED_STATES.contains(error.state())) {
             if (failed.getPlan() instanceof ExecutablePlan plan) {
-                dependencies.addFailingPlan(plan, planner);
+                dependencies.addFailingPlan(plan, steps.getStatement(index));
             } else {
                 dependencies.addPlanningError(error, planner);
             }
@@ -296,7 +296,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         replacement.catalogReads = catalogReads;
         for (int index = 0; index < steps.getSize(); index++) {
             if (liveTransaction.getStatements().get(index).getPlan() instanceof ExecutablePlan plan) {
-                dependencies.addPlan(plan, steps.getStatement(index).planner());
+                dependencies.addPlan(plan, steps.getStatement(index));
             }
         }
         close();
@@ -591,7 +591,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         Function<Catalog, ExecutablePlan> planner =
                 steps.getStatement(statementIndex).planner();
         if (statement.getPlan() instanceof ExecutablePlan plan) {
-            return CatalogDependencies.hasSamePlan(plan, planner, catalog);
+            return CatalogDependencies.hasSamePlan(plan, steps.getStatement(statementIndex), catalog);
         }
         // A ROLLBACK TO SAVEPOINT has neither a plan nor an error.
         return !(statement.getFixedError() instanceof SqlError error)

@@ -84,7 +84,7 @@ public final class ObjectIdentifiers {
     }
 
     private static Expression resolveLookUp(Expression node, StatementContext context) {
-        if (!(node instanceof Expression.Call call && isLookUp(call))
+        if (!(node instanceof Expression.Call call && (isLookUp(call) || TypeFunctions.isFormatType(call)))
                 || !Expressions.collectColumns(call).isEmpty()
                 || Expressions.isVolatile(call)) {
             return node;

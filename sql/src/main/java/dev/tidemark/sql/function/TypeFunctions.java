@@ -74,6 +74,10 @@ public final class TypeFunctions {
         return ObjectIdentifiers.createNameList(UserTypes.listNames(catalog), TypeKind.REGTYPE);
     }
 
+    static boolean isFormatType(Expression.Call call) {
+        return call.function().equals(FORMAT_TYPE);
+    }
+
     static boolean isRange(Expression node) {
         return node instanceof Expression.Call call && call.function().equals(RANGE);
     }

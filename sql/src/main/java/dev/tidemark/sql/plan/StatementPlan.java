@@ -12,6 +12,22 @@ import org.jspecify.annotations.Nullable;
 public sealed interface StatementPlan {
     Plan source();
 
+    /** {@code newSource} must have the same column types. */
+    default StatementPlan withSource(Plan newSource) {
+        return switch (this) {
+            case Query query -> new Query(newSource, query.order, query.outputWidth);
+            case Write write ->
+                new Write(
+                        newSource,
+                        write.tableId,
+                        write.returningTypes,
+                        write.order,
+                        write.truncatedTableIds,
+                        write.timing,
+                        write.parts);
+        };
+    }
+
     /** Returns the sort keys of the result rows. */
     List<SortKey> order();
 

@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.commit;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.gateway.WireClient;
@@ -111,6 +112,33 @@ class LaterDefinitionTest extends ThreeNodeFixture {
         assertThat(runAfterDdl("TABLE notes", creation, lookUp + from + commit)).contains("E(40001)");
         assertThat(runAfterDdl("TABLE notes", creation, "SELECT to_regclass('notes')" + from + commit))
                 .isEqualTo("C(COMMIT) Z(I)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_regclass('%s')",
+                "SELECT to_regclass('%s'), count(*) FROM notes",
+                "SELECT to_regclass('notes'), id FROM scans; SELECT to_regclass('%s'), id FROM scans",
+                "INSERT INTO notes SELECT 2 WHERE to_regclass('%s') IS NULL"
+            })
+    void laterDdlFailsOnlyTheLookUpsThatItChanges(String statement) {
+        String creation = "CREATE TABLE report (id int)";
+        String commit = "INSERT INTO notes VALUES (1); COMMIT";
+        assertThat(runAfterDdl("TABLE notes; " + statement.formatted("notes"), creation, commit))
+                .isEqualTo("C(COMMIT) Z(I)");
+        assertThat(runAfterDdl("TABLE notes; " + statement.formatted("report"), creation, commit))
+                .contains("E(40001)");
+    }
+
+    @Test
+    void lookUpOfAColumnSurvivesUnrelatedDdl() {
+        String response = runAfterDdl(
+                "SELECT to_regclass(code) FROM depots",
+                "CREATE TABLE report (id int)",
+                "INSERT INTO notes VALUES (1); COMMIT");
+
+        expectFailure("K1020", () -> assertThat(response).isEqualTo("C(COMMIT) Z(I)"));
     }
 
     @Test
