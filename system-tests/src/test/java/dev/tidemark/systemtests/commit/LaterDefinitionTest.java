@@ -132,7 +132,7 @@ class LaterDefinitionTest extends ThreeNodeFixture {
     }
 
     @Test
-    void lookUpOfAColumnSurvivesUnrelatedDdl() {
+    void lookUpOfAColumnSurvivesUnrelatedDdl() throws Exception {
         String response = runAfterDdl(
                 "SELECT to_regclass(code) FROM depots",
                 "CREATE TABLE report (id int)",
