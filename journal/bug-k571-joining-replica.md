@@ -8,6 +8,7 @@
 
 **Fix.** The leader runs a replicator for each live log node that is no member, outside any change. It adds those that have accepted a request of the last second which reached the commit index.
 A change then takes two commits. If the new member stops acknowledging just before it, the leader abandons the change after 2 s.
+The copy used to delay the removal of a drained member too. That is kept where it helps: five members do not become four while a learner copies.
 
 | Option | Verdict |
 |---|---|

@@ -88,7 +88,8 @@ public final class LogMembership {
 
     /**
      * A drained replica keeps voting while log nodes that are no members yet are needed in its place: so that a commit survives
-     * any minority of the log nodes, or so that the log survives a zone.
+     * any minority of the log nodes, so that the log survives a zone, or so that it survives as many failures during
+     * the copy of a learner as before it.
      */
     private Optional<List<NodeAddress>> removeDrainedMember() {
         int remainingCount = members.size() - 1;
@@ -98,8 +99,10 @@ public final class LogMembership {
         List<NodeAddress> logAddresses = logNodes.stream().map(Node::address).toList();
         boolean mustSurviveZone =
                 !members.containsAll(logAddresses) && survivesZoneLoss(members) && survivesZoneLoss(logAddresses);
+        boolean awaitsLearner = members.size() % 2 == 1 && !listLearners().isEmpty();
         return removeMember(topology.nodes().values().stream()
                 .filter(node -> members.contains(node.address()) && !logAddresses.contains(node.address()))
+                .filter(node -> !awaitsLearner || isSilent(node))
                 .filter(node -> !mustSurviveZone || isSilent(node) || survivesZoneLoss(listMembersExcept(node))));
     }
 

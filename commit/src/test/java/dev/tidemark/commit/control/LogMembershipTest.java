@@ -100,6 +100,24 @@ class LogMembershipTest {
         assertThat(cluster.getReplicas()).containsExactlyInAnyOrderElementsOf(founders);
     }
 
+    /** Four members survive one failure, as three do, but five survive two. */
+    @ParameterizedTest
+    @CsvSource({"4, 3", "5, 5"})
+    void drainedMemberStaysDuringACopyIfTheLogSurvivesMoreFailuresWithIt(int memberCount, int expectedCount) {
+        SimulatedController cluster = new SimulatedController(memberCount, memberCount);
+        SimulatedController.FakeNode learner = cluster.addNode(Set.of(Role.LOG));
+        learner.storingEntries = false;
+        cluster.runFor(Duration.ofSeconds(5));
+
+        cluster.controller.assignRoles(new ControlProtocol.AssignRoles(2, Set.of()));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.getReplicas()).hasSize(expectedCount);
+
+        learner.storingEntries = true;
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getReplicas()).hasSize(memberCount).contains(learner.identity.address());
+    }
+
     /** The processes of the {@code silent} nodes have ended, and all others have the log. */
     private static LogMembership.Observations createObservations(String silent) {
         return new LogMembership.Observations() {
