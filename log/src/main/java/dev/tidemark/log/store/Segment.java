@@ -38,7 +38,8 @@ final class Segment implements Closeable {
 
     /** Runs each write of a segment. */
     interface WriteRunner {
-        void runWrite(boolean growsFile, LogSpace.FileWrite<?> write) throws IOException;
+        /** {@code growthBytes} is at least what {@code write} adds to the file, and 0 if it adds nothing. */
+        void runWrite(long growthBytes, LogSpace.FileWrite<?> write) throws IOException;
     }
 
     private record Record(long position, RecordHeader header, StoredEntry entry) {}
@@ -288,7 +289,8 @@ final class Segment implements Closeable {
         long endPosition = writePosition + source.remaining();
         while (source.hasRemaining()) {
             runner.runWrite(
-                    endPosition > allocatedBytes, () -> channel.write(source, endPosition - source.remaining()));
+                    Math.clamp(endPosition - allocatedBytes, 0, source.remaining()),
+                    () -> channel.write(source, endPosition - source.remaining()));
         }
         writePosition = endPosition;
     }

@@ -196,16 +196,18 @@ public final class SegmentLog implements Closeable {
         return file;
     }
 
-    private void runWrite(boolean growsFile, LogSpace.FileWrite<?> write) throws IOException {
-        space.runWrite(() -> !growsFile || hasSpaceForSnapshot(), write, this::reclaimSpace);
+    private void runWrite(long growthBytes, LogSpace.FileWrite<?> write) throws IOException {
+        space.runWrite(() -> growthBytes == 0 || leavesSpaceForSnapshot(growthBytes), write, this::reclaimSpace);
     }
 
     /** A log that filled the volume could not store the snapshot that lets it shrink. A worker stops earlier than this. */
-    private boolean hasSpaceForSnapshot() {
+    private boolean leavesSpaceForSnapshot(long growthBytes) {
         Watermarks watermarks = space.getVolume().getWatermarks();
-        return space.getVolume().getFreeBytes()
-                >= watermarks.getFloorBytes() / 2
-                        + Math.min(snapshotFile.getStateBytes(), watermarks.getReserveBytes() / 8);
+        // A file system that reports no size reports no free space either.
+        return watermarks.totalBytes() == 0
+                || space.getVolume().getFreeBytes() - growthBytes
+                        >= watermarks.getFloorBytes() / 2
+                                + Math.min(snapshotFile.getStateBytes(), watermarks.getReserveBytes() / 8);
     }
 
     /** The owner's call of {@link #truncatePrefix} would come only after the append that is waiting. */

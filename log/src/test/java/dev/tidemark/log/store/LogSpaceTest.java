@@ -65,7 +65,9 @@ class LogSpaceTest {
                 if (appends.isDone()) {
                     break;
                 }
-                assertThat(store.getLog().getSizeBytes()).isLessThanOrEqualTo(VOLUME_BYTES + SEGMENT_BYTES);
+                assertThat(volume.getFreeBytes())
+                        .as("the space for the snapshot")
+                        .isPositive();
                 snapshotIndex = store.getLastEntry().index();
                 saveSnapshot(store, snapshotIndex);
             }
