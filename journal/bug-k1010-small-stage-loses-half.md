@@ -1,6 +1,6 @@
 # K1010: a stream got an update as an insertion
 
-**Found by** the fixer of K577, a model, whose test of the statements' history lost rows before any was discarded. No release had it.
+**Found by** the fixer of K577, a model, whose test of the statements' history lost rows before any was discarded. The independent tester of the clients, a model, found it at the same time, as K1121. No release had it.
 
 **Symptom.** A statement outgrew its memory on one table, and updated a few rows of another that had a publication of only some operations. That stream got insertions instead of updates, and the worker reported `$statement_changes` as damaged.
 

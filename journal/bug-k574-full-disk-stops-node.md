@@ -9,7 +9,7 @@
 **Fix.** A write of the log that lacks space is repeated (`LogSpace`). To the other replicas that is a disk that hangs: a leader hands over, and a follower lags. A failed sync still stops the node.
 
 Waiting alone would never end if the log itself had filled the disk, because JRaft truncates on the thread that appends. So an append that grows a file leaves room for a snapshot, and while it waits it
-discards the segments that the snapshot covers, and the spare files.
+discards the segments that the snapshot covers, and the spare files. The first version ignored the size of the append itself, and on a disk of 40 MiB one write of 1 MiB took that room for good.
 
 | Rejected | Why |
 |---|---|

@@ -65,9 +65,8 @@ class LogSpaceTest {
                 if (appends.isDone()) {
                     break;
                 }
-                assertThat(volume.getFreeBytes())
-                        .as("the space for the snapshot")
-                        .isPositive();
+                // A spare file that was being filled may take the space until the next attempt.
+                await("space for the snapshot").atMost(TIMEOUT).until(() -> volume.getFreeBytes() > 0);
                 snapshotIndex = store.getLastEntry().index();
                 saveSnapshot(store, snapshotIndex);
             }
