@@ -13,6 +13,8 @@ public final class OutcomeErrors {
     /** A reason for {@link #createResultsUnavailable}. */
     public static final String VALUES_NOT_RETAINED = "the values that this statement returned are not retained";
 
+    private static final String COMMITTED_PREFIX = "It has committed only writes 1 to ";
+
     private OutcomeErrors() {}
 
     public static SqlError createFenced(Outcome fence) {
@@ -79,6 +81,28 @@ public final class OutcomeErrors {
                                 + " with other statements or parameter values, or by another user")
                 .withHint(
                         "A request has taken effect under this id. If this was its resubmission, do not send it again under a new id. Give an unrelated request its own id.");
+    }
+
+    /** Returns the TM002 of a transaction that repeats all {@code writeCount} writes of {@code outcome}, and then has another one. */
+    public static SqlError createFurtherWrite(Outcome outcome, int writeCount) {
+        return createOtherStatements(outcome).withDetail(COMMITTED_PREFIX + writeCount + " of this transaction.");
+    }
+
+    /**
+     * Returns TM004 if {@code error} is one of {@link #createFurtherWrite}, and otherwise {@code error}. Outside a block, a driver's Sync
+     * may have committed a prefix of the request, and TM002 would make its client take the rest for committed.
+     */
+    public static SqlError convertFurtherWrite(SqlError error) {
+        if (error.state() != SqlState.REQUEST_COMMITTED_WITH_OTHER_STATEMENTS
+                || !(error.detail() instanceof String detail && detail.startsWith(COMMITTED_PREFIX))) {
+            return error;
+        }
+        return SqlError.of(
+                        SqlState.REST_OF_PIPELINE_FENCED,
+                        "the request id has committed only writes 1 to " + detail.substring(COMMITTED_PREFIX.length())
+                                + " The later ones have not run")
+                .withHint(
+                        "A driver may have sent Sync within the request. Send the later writes under a new request id.");
     }
 
     /** {@code reason} completes a sentence that starts with "but". */

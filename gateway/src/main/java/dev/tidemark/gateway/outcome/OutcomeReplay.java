@@ -19,6 +19,8 @@ import dev.tidemark.gateway.statement.Results;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.gateway.statement.TransactionStart;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,9 @@ public final class OutcomeReplay {
 
     /** The outputs whose statements now have other column names, or none. */
     private final Set<StatementOutput> renamedOutputs = Sets.newIdentityHashSet();
+
+    /** The seed of each committed write that has been repeated. The parts of one statement share theirs. */
+    private final LongSet writeSeeds = new LongOpenHashSet(0);
 
     /** The index of the next output. */
     private int outputIndex;
@@ -356,7 +361,7 @@ public final class OutcomeReplay {
 
     private StatementOutput replayUnorderedWrite(Statement statement, LiveStatement planned) {
         if (unorderedWrites.isEmpty()) {
-            throw createMismatch();
+            throw createWriteMismatch();
         }
         long digest = resolveDigest(statement);
         long textDigest =
@@ -367,7 +372,7 @@ public final class OutcomeReplay {
                     unorderedWrites, write -> write.errorState() != null && write.digest() == textDigest);
         }
         if (index < 0) {
-            throw createMismatch();
+            throw createWriteMismatch();
         }
         return replayWriteOfOtherBlock(unorderedWrites.remove(index), statement, planned);
     }
@@ -410,6 +415,9 @@ public final class OutcomeReplay {
         StatementOutput output = outcome.outputs().get(index);
         if (output.rowCount() > 0 && hasOtherColumnNames(index, statement, planned)) {
             renamedOutputs.add(output);
+        }
+        if (!output.isQuery()) {
+            writeSeeds.add(statement.context().seed());
         }
         answeredIndexes.add(index);
         outputIndex = index + 1;
@@ -491,6 +499,13 @@ public final class OutcomeReplay {
     /** A statement that can no longer be planned has no result columns. */
     private static int getResultTypeHash(LiveStatement planned) {
         return planned.getPlan() == null ? 0 : planned.getPlan().getResultTypeHash();
+    }
+
+    /** Returns the error of a write that matches none of the outcome. */
+    private SqlException createWriteMismatch() {
+        return outputIndex == outcome.outputs().size() && !writeSeeds.isEmpty() && outcome.signature() != null
+                ? OutcomeErrors.createFurtherWrite(outcome, writeSeeds.size()).toException()
+                : createMismatch();
     }
 
     private SqlException createMismatch() {

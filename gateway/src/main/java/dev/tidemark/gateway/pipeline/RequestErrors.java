@@ -140,6 +140,9 @@ public final class RequestErrors {
     /** Returns what the client receives for {@code error}, the first of its pipeline, and ends a deferred one. The queue must be answered. */
     SqlError convertError(SqlError error) {
         SqlError firstError = explainDefinitionError(error);
+        if (!settings.getRequestScope().isIdOfOpenBlock()) {
+            firstError = OutcomeErrors.convertFurtherWrite(firstError);
+        }
         SqlError deferred = deferredError.getError();
         if (deferred != null && runner.isTransactionUnanswered()) {
             runner.getTransaction().fail(deferred);

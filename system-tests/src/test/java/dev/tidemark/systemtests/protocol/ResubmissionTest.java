@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resubmissions that are incomplete, chained or framed differently, and what a look-up says about them. */
@@ -49,6 +50,38 @@ class ResubmissionTest extends ProtocolFixture {
         client.runQuery("SET tidemark.report_commits = on");
         assertThat(client.runPipeline(setId, LARGE_INCREMENT, INCREMENT, formatInsert(1)))
                 .isEqualTo("C(SET) N(00000) N(00000) N(00000) E(TM001) Z(I)");
+    }
+
+    /** A driver sends Sync after the second write, as psycopg does if its application raises an exception. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            split  | INSERT INTO t VALUES (1, 0)                | INSERT INTO t VALUES (3, 0)
+            split  | INSERT INTO t VALUES (1, 0)                | INSERT INTO t VALUES (3, 0); UPDATE t SET v = 1
+            split  | INSERT INTO t VALUES (1, 0)                | INSERT INTO t VALUES (3, 0); SELECT 1
+            split  | INSERT INTO t VALUES (1, 0)                | BEGIN; INSERT INTO t VALUES (3, 0); COMMIT
+            atomic | UPDATE t SET v = 1 RETURNING v             | DELETE FROM t
+            atomic | CREATE TABLE receipts AS TABLE t           | DELETE FROM t
+            """)
+    void neverReportsARequestAsCommittedThatADriverHasSplit(String mode, String firstWrite, String rest) {
+        client.runQuery("SET tidemark.pipeline_mode = " + mode);
+        String prefix = setId + ";" + firstWrite + ";" + formatInsert(2);
+        assertThat(client.runQuery(prefix)).endsWith("C(INSERT 0 1) Z(I)");
+        String table = readTable();
+
+        assertThat(client.runQuery(prefix + ";" + rest)).contains("E(TM004)");
+        assertThat(client.getLastMessage()).contains("only writes 1 to 2 of this transaction");
+        client.runQuery("ROLLBACK");
+        assertThat(client.runQuery(setId + ";" + firstWrite + ";" + formatInsert(4) + ";" + rest))
+                .contains("E(TM002)");
+        assertThat(readTable()).isEqualTo(table);
+    }
+
+    @Test
+    void blockWithAFurtherWriteIsAnotherRequest() {
+        String block = "BEGIN;" + setId + ";" + formatInsert(1);
+        client.runQuery(block + "; COMMIT");
+
+        assertThat(client.runQuery(block + ";" + formatInsert(2) + "; COMMIT")).contains("E(TM002)");
     }
 
     @Test
