@@ -36,5 +36,7 @@ enum Feature {
     /** MERGE into those tables. */
     MERGE,
     /** The queries of a resubmitted block return their first results. A rolling upgrade omits it, because release 0.5.0 runs them again. */
-    REPEATED_QUERY
+    REPEATED_QUERY,
+    /** Each 40001 needs a cause, and no retryable SQLSTATE follows a commit without a request id. A rolling upgrade omits it, because release 0.5.0 breaks both. */
+    ERROR_CAUSE
 }

@@ -28,6 +28,7 @@ final class HistoryChecker implements AutoCloseable {
     private final PriorityQueue<HistoryEvent> pendingEvents = new PriorityQueue<>(HistoryEvent.REPLAY_ORDER);
     private final List<HistoryEvent> unexplainedEvents = new ArrayList<>();
     private final Violations violations;
+    private final ConflictExplainer conflicts;
     private final LongAdder checkedStatementCount = new LongAdder();
 
     /** For each account, the latest end of the {@link HoldInterval}s of the commits that locked it, and of those that did so exclusively. */
@@ -45,6 +46,7 @@ final class HistoryChecker implements AutoCloseable {
 
     HistoryChecker(Violations violations) throws SQLException {
         this.violations = violations;
+        conflicts = new ConflictExplainer(engine, violations);
     }
 
     /** Checks an event's real-time order and queues it for replay. Events can be added in any order. */
@@ -71,6 +73,7 @@ final class HistoryChecker implements AutoCloseable {
         replayUntil(Long.MAX_VALUE);
         unexplainedEvents.forEach(this::reportUnexplainedEvent);
         unexplainedEvents.clear();
+        conflicts.reportRemainingConflicts();
     }
 
     /** Any thread may call this. */
@@ -120,6 +123,7 @@ final class HistoryChecker implements AutoCloseable {
                     reportUnexplainedEvent(event);
                 }
             }
+            case Response.Conflict conflict -> conflicts.addConflict(event, conflict);
             case Response.Untimed _ -> {
                 if (!reproducesResponse(event)) {
                     unexplainedEvents.add(event);
@@ -133,6 +137,7 @@ final class HistoryChecker implements AutoCloseable {
     private List<ClientResult> replayCommit(HistoryEvent commit) throws SQLException {
         ReferenceEngine.Evaluation evaluation = engine.evaluateTransaction(excludeLaterArrivals(commit), true);
         recordArrivals(commit);
+        conflicts.checkCommit(commit);
         for (Iterator<HistoryEvent> iterator = unexplainedEvents.iterator(); iterator.hasNext(); ) {
             HistoryEvent event = iterator.next();
             if (commit.sendNanos() > ((Response.Untimed) event.response()).endNanos()) {
@@ -151,10 +156,12 @@ final class HistoryChecker implements AutoCloseable {
         return List.of();
     }
 
-    /** SKIP LOCKED may omit a row whose commit no client had received when {@code commit} was sent. */
+    /** SKIP LOCKED may omit a row whose commit no client had received when {@code commit} was sent, if it fills its LIMIT or nothing is written. */
     private List<Sql> excludeLaterArrivals(HistoryEvent commit) {
         if (!(commit.response() instanceof Response.Commit response)
-                || !LockAttempts.skipsRows(commit.statements().getFirst())) {
+                || !LockAttempts.skipsRows(commit.statements().getFirst())
+                || (!LockAttempts.fillsLimit(response.results().getFirst())
+                        && Statements.hasEffectiveWrite(commit.statements(), response.results()))) {
             return commit.statements();
         }
         List<List<@Nullable Object>> returnedRows =

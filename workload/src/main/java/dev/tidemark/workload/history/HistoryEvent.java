@@ -34,6 +34,12 @@ record HistoryEvent(
         /** A data-dependent error in the state at the event's timestamp. */
         record Failure(String sqlState) implements Response {}
 
+        /**
+         * A 40001 that blames one of the {@code results}, which the transaction received before {@code endNanos}. The event's timestamp is
+         * its lower bound, and it has one more statement if that was sent and not answered.
+         */
+        record Conflict(List<ClientResult> results, long endNanos) implements Response {}
+
         /** A response without a timestamp, which must be right at some instant before {@code endNanos}. */
         sealed interface Untimed extends Response {
             long endNanos();

@@ -94,15 +94,18 @@ record HistoryRun(
     /** Reports {@code error}, which {@code request} has just received, if it is a 53100 that no fault explains. */
     void checkDiskRefusal(@Nullable SQLException error, long sendNanos, Object request) {
         if (error != null
-                && DISK_FULL.equals(error.getSQLState())
+                && DISK_FULL.equals(Reply.getCause(error))
                 && !fullDisks.explainsRefusal(
                         sendNanos, String.valueOf(error.getMessage()).contains("temporary file"))) {
             violations.report("unexpected_error", "%s: %s", ErrorClass.describeError(error), request);
         }
     }
 
-    /** As {@link #checkDiskRefusal}, also for the errors that savepoints rolled back, whose messages are not kept. */
-    void checkDiskRefusals(Reply reply, long sendNanos, Object request) {
+    /** As {@link #checkDiskRefusal}, also for the errors that savepoints rolled back, whose messages are not kept, and for a 40001 of {@code operation}. */
+    void checkTransientErrors(Operation operation, Reply reply, long sendNanos, Object request) {
+        if (options.hasFeature(Feature.ERROR_CAUSE) && Conflicts.isSpurious(operation, reply)) {
+            violations.report("spurious_conflict", "%s: %s", reply.describeReply(), request);
+        }
         checkDiskRefusal(reply.error(), sendNanos, request);
         if (reply.results().stream().map(Statements::getEnding).anyMatch(DISK_FULL::equals)
                 && !fullDisks.explainsRefusal(sendNanos, true)) {

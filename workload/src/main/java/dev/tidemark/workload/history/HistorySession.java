@@ -149,7 +149,7 @@ final class HistorySession implements AutoCloseable {
             Reply reply = outlivesTimeout && operation.kind() != Kind.INTERRUPTED_COMMIT
                     ? target.sendWithoutClosing(submission, lateReplies)
                     : target.sendSubmission(submission);
-            run.checkDiskRefusals(reply, sendNanos, this);
+            run.checkTransientErrors(operation, reply, sendNanos, this);
             return reply;
         }
 
@@ -416,7 +416,9 @@ final class HistorySession implements AutoCloseable {
         int committedCount = request.commitTimestamps.size();
         if (committedCount == 0) {
             recordAbort(request, reply);
+            recordConflict(request, reply);
         }
+        boolean hasCommitWithoutId = !request.hasId() && committedCount > 0;
         if (!unknown && committedCount == operation.transactions().size()) {
             violations.report("outcome", "committed despite %s: %s", reply.describeReply(), request);
         } else if (reply.hasDataError()) {
@@ -426,8 +428,12 @@ final class HistorySession implements AutoCloseable {
                     timed ? reply.commitTimestamp() : request.lowerBound,
                     operation.getRolledBackStatements(committedCount),
                     timed ? new Response.Failure(sqlState) : new Response.UntimedFailure(sqlState, reply.endNanos()));
+        } else if (hasCommitWithoutId
+                && reply.hasErrorClass(ErrorClass.RETRYABLE)
+                && options.hasFeature(Feature.ERROR_CAUSE)) {
+            violations.report("partial_pipeline", "%s asks to repeat a commit: %s", reply.describeReply(), request);
         } else if (reply.hasErrorClass(ErrorClass.PERMANENT)
-                && !(sqlState.equals(Resubmissions.PIPELINE_FENCED) && !request.hasId() && committedCount > 0)
+                && !(hasCommitWithoutId && Resubmissions.isValidPartialCommit(operation, reply, committedCount))
                 && !(operation.kind() == Kind.EXPLICIT_REFUSED && sqlState.equals("25001"))
                 && !(sqlState.equals("55P03")
                         && request.lockAttempt != null
@@ -454,6 +460,21 @@ final class HistorySession implements AutoCloseable {
                     request.lowerBound,
                     request.operation.getStatements().subList(0, reply.results().size()),
                     new Response.UntimedRead(reply.results(), reply.endNanos()));
+        }
+    }
+
+    /** Records a 40001 that blames a result of a stepwise transaction, which the replay must explain. */
+    private void recordConflict(Request request, Reply reply) {
+        if (options.hasFeature(Feature.ERROR_CAUSE)
+                && request.operation.kind().isStepwise()
+                && Conflicts.blamesResult(reply)) {
+            List<Sql> statements = request.operation.getStatements();
+            request.recordEvent(
+                    0,
+                    request.lowerBound,
+                    statements.subList(
+                            0, Math.min(statements.size(), reply.results().size() + 1)),
+                    new Response.Conflict(reply.results(), reply.endNanos()));
         }
     }
 

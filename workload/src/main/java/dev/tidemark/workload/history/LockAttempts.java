@@ -1,6 +1,7 @@
 package dev.tidemark.workload.history;
 
 import com.google.common.base.Joiner;
+import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.Sql;
 import java.time.Duration;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class LockAttempts {
     /** The query with SKIP LOCKED selects from the accounts up to this id, and the query of a group from the others. */
     static final long MAX_QUEUE_ID = 8;
+
+    /** The LIMIT of the query with SKIP LOCKED. */
+    static final int CLAIM_LIMIT = 2;
 
     /** A gateway tries this long to release locks, so a transaction that has ended sooner holds none. */
     private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
@@ -142,6 +146,10 @@ final class LockAttempts {
 
     static boolean skipsRows(Sql query) {
         return query.text().endsWith(" SKIP LOCKED");
+    }
+
+    static boolean fillsLimit(ClientResult claim) {
+        return claim.rowCount() == CLAIM_LIMIT;
     }
 
     /** Returns {@code statements}, of which the first omits the rows {@code ids} if it has SKIP LOCKED. */

@@ -79,27 +79,23 @@ record Operation(Kind kind, List<PlannedTransaction> transactions) {
         return transactions.size() - (transactions.getLast().type() == PlannedTransaction.Type.READ_ONLY ? 1 : 0);
     }
 
-    /** A resubmission cannot return the rows of a staged write, of one that a savepoint undid, or of a dropped column, nor repeat a claim or a query between writes. */
-    boolean mayHaveUnrecordedResults() {
-        boolean returnsRowsAfterSavepoint = false;
-        boolean hasWrite = false;
-        boolean hasQueryAfterWrite = false;
-        for (Sql statement : getStatements()) {
-            String text = statement.text();
-            if (text.endsWith(SWEEP_RETURNING_CLAUSE)
-                    || ALTERED_COLUMN_RETURNING.matcher(text).find()
-                    || (Statements.isQuery(statement)
-                            ? text.endsWith(" SKIP LOCKED")
-                            : hasQueryAfterWrite && kind.isStepwise())
-                    || (returnsRowsAfterSavepoint && text.startsWith("ROLLBACK TO"))) {
-                return true;
-            }
-            hasQueryAfterWrite |= hasWrite && Statements.isQuery(statement);
-            hasWrite |= !Statements.isQuery(statement);
-            returnsRowsAfterSavepoint =
-                    text.contains(" RETURNING ") || (returnsRowsAfterSavepoint && !text.startsWith("SAVEPOINT"));
+    /**
+     * Returns whether a resubmission may lack the result of the statement at {@code index}. It cannot return the rows of a staged write, of one
+     * that a savepoint undid, or of a dropped column, nor repeat a claim or a query that saw only a part of the writes.
+     */
+    boolean mayHaveUnrecordedResult(int index) {
+        List<Sql> statements = getStatements();
+        Sql statement = statements.get(index);
+        boolean isRolledBack = Statements.isRolledBack(statements, index);
+        if (!Statements.isQuery(statement)) {
+            return statement.text().endsWith(SWEEP_RETURNING_CLAUSE)
+                    || ALTERED_COLUMN_RETURNING.matcher(statement.text()).find()
+                    || (isRolledBack && statement.text().contains(" RETURNING "));
         }
-        return false;
+        return LockAttempts.skipsRows(statement)
+                || (kind.isStepwise()
+                        && statements.stream().limit(index).anyMatch(Statements::isWrite)
+                        && (isRolledBack || statements.stream().skip(index).anyMatch(Statements::isWrite)));
     }
 
     Operation replaceStatements(int transactionIndex, List<Sql> statements) {

@@ -4,6 +4,8 @@ import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ErrorClass;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,21 @@ record Reply(
         long readTimestamp,
         long endNanos,
         HoldInterval holdInterval) {
+    private static final Pattern NAMED_CAUSE = Pattern.compile("^(?:ERROR|FATAL): SQLSTATE (\\w{5}): ");
+
+    /** Returns the SQLSTATE of {@code error}, or the one that a TM004 stands for after a commit without a request id. */
+    static String getCause(SQLException error) {
+        Matcher cause = NAMED_CAUSE.matcher(String.valueOf(error.getMessage()));
+        return Resubmissions.PIPELINE_FENCED.equals(error.getSQLState()) && cause.find()
+                ? cause.group(1)
+                : String.valueOf(error.getSQLState());
+    }
+
+    /** As {@link #getEnding}, with {@link #getCause(SQLException)}. */
+    String getCause() {
+        return error == null ? getEnding() : getCause(error);
+    }
+
     boolean hasErrorClass(ErrorClass errorClass) {
         return error != null && ErrorClass.classifyError(error) == errorClass;
     }

@@ -145,8 +145,14 @@ final class RequestAuditor implements AutoCloseable {
         boolean mayAnswerPrefix = (database.equals(run.database()) || mayPassForOwner)
                 && (other.transactions().size() > 1 || other.kind().isStepwise());
         boolean isMisleading = reply.getEnding().equals(Resubmissions.RESULTS_NOT_RETAINED) && !mayAnswerPrefix;
-        if (isMisleading
-                || !(reply.getEnding().equals(Resubmissions.OTHER_STATEMENTS) || isInconclusive(request, reply))) {
+        // Outside a block, a further write may be the rest of a request that a driver has split.
+        boolean hasFurtherWrite = !other.kind().isExplicit()
+                && other.getStatements().size()
+                        > request.submission().operation().getStatements().size();
+        boolean isRefused = reply.getEnding().equals(Resubmissions.OTHER_STATEMENTS)
+                ? !hasFurtherWrite || !run.options().hasFeature(Feature.ERROR_CAUSE)
+                : hasFurtherWrite && reply.getEnding().equals(Resubmissions.PIPELINE_FENCED);
+        if (isMisleading || !(isRefused || isInconclusive(request, reply))) {
             reportViolation(
                     "reused_id",
                     request,
@@ -202,7 +208,7 @@ final class RequestAuditor implements AutoCloseable {
         if (lockAttempt != null) {
             lockAttempt.recordReply(reply);
         }
-        run.checkDiskRefusals(reply, sendNanos, operation);
+        run.checkTransientErrors(operation, reply, sendNanos, operation);
         run.countEnding(getLabel(label, request), reply.getEnding());
         return reply;
     }
@@ -230,7 +236,11 @@ final class RequestAuditor implements AutoCloseable {
                 !request.commitTimestamps().isEmpty()
                         && (run.mayHaveExpired(request.servingTime())
                                 || Resubmissions.mayLackResults(
-                                        request.submission().operation(), reply));
+                                        request.submission().operation(), reply)
+                                || Resubmissions.mayLackHistory(
+                                        request.submission().operation(),
+                                        reply,
+                                        run.mayHaveElapsed(run.options().historyRetention(), request.servingTime())));
             default -> reply.error() != null && !reply.hasErrorClass(ErrorClass.PERMANENT);
         };
     }

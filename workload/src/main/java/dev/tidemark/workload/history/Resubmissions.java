@@ -3,7 +3,9 @@ package dev.tidemark.workload.history;
 import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.ErrorClass;
 import dev.tidemark.workload.client.Sql;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The rules for the replies to several submissions of one request id. */
@@ -13,6 +15,9 @@ final class Resubmissions {
     static final String OTHER_STATEMENTS = "TM002";
     static final String ID_TOO_OLD = "TM003";
     static final String PIPELINE_FENCED = "TM004";
+
+    private static final Pattern ALTERED_TABLE = Pattern.compile("history_(docks|batches)");
+    private static final Pattern CHANGED_COLUMNS = Pattern.compile("another definition|column of the query was added");
 
     private Resubmissions() {}
 
@@ -38,17 +43,49 @@ final class Resubmissions {
      */
     static boolean isValidError(Operation operation, Reply reply, long lastCommitTimestamp) {
         if (reply.getEnding().equals(RESULTS_NOT_RETAINED)) {
-            boolean lostRace = operation.kind().isStepwise() && lastCommitTimestamp != Long.MIN_VALUE;
+            boolean lostRace = operation.kind().isStepwise()
+                    && lastCommitTimestamp != Long.MIN_VALUE
+                    && reply.describeReply().contains("submission did that");
             return lastCommitTimestamp != Long.MAX_VALUE && (lostRace || mayLackResults(operation, reply));
         }
         return !reply.hasErrorClass(ErrorClass.PERMANENT)
                 || (reply.hasDataError() && reply.commitTimestamp() < lastCommitTimestamp);
     }
 
-    /** Returns whether {@code reply}, which is TM001, may replace a result. A read of the past fails after DDL or the history retention. */
+    /** Returns whether {@code reply}, which is TM001, replaces a result that no outcome has. In a pipeline, it may stand for any of them. */
     static boolean mayLackResults(Operation operation, Reply reply) {
-        return operation.mayHaveUnrecordedResults()
-                || (operation.kind().isStepwise() && reply.describeReply().contains("this query cannot be repeated"));
+        return operation.kind().isStepwise()
+                ? operation.mayHaveUnrecordedResult(findFailedIndex(operation, reply))
+                : IntStream.range(0, operation.getStatements().size()).anyMatch(operation::mayHaveUnrecordedResult);
+    }
+
+    /** Returns whether {@code reply}, which is TM001, replaces the result of a query whose history is gone, or whose table has had DDL. */
+    static boolean mayLackHistory(Operation operation, Reply reply, boolean mayHaveExpired) {
+        Sql failed = operation.getStatements().get(findFailedIndex(operation, reply));
+        String message = reply.describeReply();
+        return operation.kind().isStepwise()
+                && Statements.isQuery(failed)
+                && ((mayHaveExpired && message.contains("snapshot too old"))
+                        || (ALTERED_TABLE.matcher(failed.text()).find()
+                                && CHANGED_COLUMNS.matcher(message).find()));
+    }
+
+    /** An error of COMMIT counts as one of the last statement, which may have been sent with it. */
+    private static int findFailedIndex(Operation operation, Reply reply) {
+        return Math.min(reply.results().size(), operation.getStatements().size() - 1);
+    }
+
+    /**
+     * Returns whether {@code reply} is the TM004 of a pipeline without a request id, which has committed {@code committedCount} transactions.
+     * It must name a transient cause, and the first statement that has not run.
+     */
+    static boolean isValidPartialCommit(Operation operation, Reply reply, int committedCount) {
+        int statementCount = operation.transactions().subList(0, committedCount).stream()
+                .mapToInt(transaction -> transaction.statements().size())
+                .sum();
+        return reply.getEnding().equals(PIPELINE_FENCED)
+                && ErrorClass.classifyError(new SQLException("", reply.getCause())) != ErrorClass.PERMANENT
+                && reply.describeReply().contains("rolled back or skipped: statement " + (statementCount + 1) + " and");
     }
 
     /** Compares the results of the write transactions. Queries after the last of them run again. */

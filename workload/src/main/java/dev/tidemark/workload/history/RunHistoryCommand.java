@@ -154,7 +154,7 @@ public final class RunHistoryCommand implements Callable<Integer> {
             kinds.removeAll(FaultKind.ZONE_KINDS);
         }
         if (clusterOptions.nextLauncher != null) {
-            features.remove(Feature.REPEATED_QUERY);
+            features.removeAll(Set.of(Feature.REPEATED_QUERY, Feature.ERROR_CAUSE));
         } else if (names.equals("all")) {
             kinds.remove(FaultKind.ROLLING_UPGRADE);
         }

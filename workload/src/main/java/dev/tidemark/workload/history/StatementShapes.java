@@ -224,8 +224,8 @@ final class StatementShapes {
             of(2, "SELECT id FROM history_accounts WHERE id = {account} FOR UPDATE NOWAIT"),
             of(
                     2,
-                    "SELECT id FROM history_accounts WHERE id <= " + LockAttempts.MAX_QUEUE_ID
-                            + " ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"),
+                    "SELECT id FROM history_accounts WHERE id <= " + LockAttempts.MAX_QUEUE_ID + " ORDER BY id LIMIT "
+                            + LockAttempts.CLAIM_LIMIT + " FOR UPDATE SKIP LOCKED"),
             of(
                     1,
                     "SELECT id FROM history_accounts WHERE group_id = {group} AND id > " + LockAttempts.MAX_QUEUE_ID

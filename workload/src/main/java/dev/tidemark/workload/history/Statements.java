@@ -4,6 +4,7 @@ import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Classifies the generated statements by their text. */
@@ -19,7 +20,31 @@ final class Statements {
     }
 
     static boolean isLockingQuery(Sql statement) {
-        return isQuery(statement) && LOCKING_CLAUSE.matcher(statement.text()).find();
+        return isQuery(statement) && hasLockingClause(statement);
+    }
+
+    static boolean hasLockingClause(Sql statement) {
+        return LOCKING_CLAUSE.matcher(statement.text()).find();
+    }
+
+    static boolean isWrite(Sql statement) {
+        return !hasPrefix(statement, "SELECT", "SAVEPOINT", "RELEASE", "ROLLBACK TO");
+    }
+
+    /** Returns whether a ROLLBACK TO undoes the statement at {@code index}. Savepoints must not be nested. */
+    static boolean isRolledBack(List<Sql> statements, int index) {
+        return statements.subList(index + 1, statements.size()).stream()
+                .filter(later -> hasPrefix(later, "SAVEPOINT", "ROLLBACK TO"))
+                .limit(1)
+                .anyMatch(later -> hasPrefix(later, "ROLLBACK TO"));
+    }
+
+    /** Returns whether one of {@code statements}, which have {@code results}, is a write that has neither failed nor been rolled back. */
+    static boolean hasEffectiveWrite(List<Sql> statements, List<ClientResult> results) {
+        return IntStream.range(0, statements.size())
+                .anyMatch(index -> isWrite(statements.get(index))
+                        && !isErrorResult(results.get(index))
+                        && !isRolledBack(statements, index));
     }
 
     static boolean hasSharedLock(Sql lockingQuery) {
@@ -43,7 +68,7 @@ final class Statements {
     }
 
     /** Such a statement reads no other table that changes. */
-    private static boolean namesBatches(Sql statement) {
+    static boolean namesBatches(Sql statement) {
         return statement.text().contains("history_batch");
     }
 
@@ -63,9 +88,13 @@ final class Statements {
         return new ClientResult(0, List.of(List.of(ERROR_PREFIX + sqlState)));
     }
 
+    static boolean isErrorResult(ClientResult result) {
+        return result.rowCount() == 0 && !result.rows().isEmpty();
+    }
+
     /** Returns the SQLSTATE of a result of {@link #createErrorResult}, or {@code ok}. */
     static String getEnding(ClientResult result) {
-        return result.rowCount() == 0 && !result.rows().isEmpty()
+        return isErrorResult(result)
                 ? String.valueOf(result.rows().getFirst().getFirst()).substring(ERROR_PREFIX.length())
                 : "ok";
     }

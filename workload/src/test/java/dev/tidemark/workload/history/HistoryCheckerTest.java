@@ -28,6 +28,9 @@ class HistoryCheckerTest {
     private static final Sql READ = Sql.of("SELECT balance FROM history_accounts WHERE id = 1");
     private static final Sql READ_VIEW = Sql.of("SELECT total FROM history_totals");
     private static final ClientResult ONE_ROW = ClientResult.ofRowCount(1);
+    private static final ClientResult NO_ROWS = ClientResult.ofRowCount(0);
+    private static final Sql CLAIM =
+            Sql.of("SELECT id FROM history_accounts WHERE id <= 8 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED");
     private static final HistoryEvent INSERT_DOCK =
             createCommit(11, Sql.of("INSERT INTO history_docks (id, quantity, carrier) VALUES (1, 1, 1)"), ONE_ROW);
 
@@ -193,17 +196,65 @@ class HistoryCheckerTest {
         assertThat(nowait.explainsNowaitError()).isEqualTo(isExcused);
     }
 
+    /** Account 2 arrives at timestamp 15, and a claim that returns accounts 1 and 3 fills its LIMIT. */
     @ParameterizedTest
-    @CsvSource({"14, false", "15, true"})
-    void claimMayOmitOnlyARowThatArrivedAfterItWasSent(long lowerBound, boolean isViolation) throws SQLException {
-        Sql arrival = Sql.of("INSERT INTO history_accounts (id, group_id, balance) VALUES (2, 1, 100)");
-        Sql claim = Sql.of("SELECT id FROM history_accounts WHERE id <= 8 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED");
-        Response response = new Response.Commit(List.of(createRow(1)), new HoldInterval(16, 20));
+    @CsvSource({
+        "14, true, RELEASE, false",
+        "15, true, RELEASE, true",
+        "14, false, RELEASE, true",
+        "14, false, ROLLBACK TO, false",
+        "15, false, ROLLBACK TO, true"
+    })
+    void claimMayOmitOnlyARowThatArrivedAfterItWasSent(
+            long lowerBound, boolean fillsLimit, String savepointEnd, boolean isViolation) throws SQLException {
+        ClientResult claimed = fillsLimit ? createClaim(1, 3) : createClaim(1);
+        List<Sql> statements = List.of(CLAIM, Sql.of("SAVEPOINT a"), DELETE, Sql.of(savepointEnd + " SAVEPOINT a"));
+        Response response = new Response.Commit(List.of(claimed, NO_ROWS, ONE_ROW, NO_ROWS), new HoldInterval(16, 20));
 
         assertThat(findViolations(
-                        createCommit(15, arrival, ONE_ROW),
-                        new HistoryEvent("id", 16, lowerBound, 20, List.of(claim), response)))
+                        createAccount(11, fillsLimit ? 3 : 9),
+                        createAccount(15, 2),
+                        new HistoryEvent("id", 16, lowerBound, 20, statements, response)))
                 .hasSize(isViolation ? 1 : 0);
+    }
+
+    @Test
+    void conflictNeedsACommitThatChangesAReceivedResultWhileTheTransactionIsOpen() throws SQLException {
+        HistoryEvent conflict = createConflict(List.of(READ, DELETE), createRow(100), ONE_ROW);
+        HistoryEvent rowCountConflict = createConflict(List.of(DELETE), ONE_ROW);
+
+        assertThat(findViolations(conflict, createCommit(20, ADD_TEN, createRow(110))))
+                .isEmpty();
+        assertThat(List.of(
+                        findViolations(conflict),
+                        findViolations(conflict, createAccount(20, 2)),
+                        findViolations(conflict, createCommit(15, ADD_TEN, createRow(110))),
+                        findViolations(conflict, createCommit(30, ADD_TEN, createRow(110))),
+                        findViolations(rowCountConflict, createCommit(20, ADD_TEN, createRow(110)))))
+                .containsOnly(Set.of("spurious_conflict"));
+    }
+
+    @Test
+    void unansweredWriteExplainsAConflictOnlyByItsError() throws SQLException {
+        HistoryEvent increment = createCommit(20, ADD_TEN, createRow(110));
+
+        assertThat(findViolations(createConflict(List.of(ADD_TEN)), increment)).containsExactly("spurious_conflict");
+        assertThat(findViolations(createConflict(List.of(READ)), increment)).isEmpty();
+        assertThat(findViolations(createConflict(List.of(SUBTRACT_105)), increment))
+                .isEmpty();
+    }
+
+    @Test
+    void lockedRowExplainsAConflictButAnArrivalAfterAFullClaimDoesNot() throws SQLException {
+        HistoryEvent thirdAccount = createAccount(11, 3);
+        HistoryEvent fullClaim = createConflict(List.of(CLAIM), createClaim(1, 3));
+
+        assertThat(findViolations(thirdAccount, fullClaim, createCommit(20, ADD_TEN, createRow(110))))
+                .isEmpty();
+        assertThat(findViolations(thirdAccount, fullClaim, createAccount(20, 2)))
+                .containsExactly("spurious_conflict");
+        assertThat(findViolations(createConflict(List.of(CLAIM), createClaim(1)), createAccount(20, 2)))
+                .isEmpty();
     }
 
     @Test
@@ -343,6 +394,23 @@ class HistoryCheckerTest {
 
     private static HistoryEvent createAbort(List<Sql> statements, ClientResult... results) {
         return new HistoryEvent("id", 15, 15, 15, statements, new Response.UntimedRead(List.of(results), 25));
+    }
+
+    /** Returns a transaction that was open from 15 to 25, and got 40001 after {@code results}. */
+    private static HistoryEvent createConflict(List<Sql> statements, ClientResult... results) {
+        return new HistoryEvent("id", 15, 15, 15, statements, new Response.Conflict(List.of(results), 25));
+    }
+
+    private static HistoryEvent createAccount(long timestamp, long id) {
+        return createCommit(
+                timestamp,
+                Sql.of("INSERT INTO history_accounts (id, group_id, balance) VALUES (?, 1, 100)", id),
+                ONE_ROW);
+    }
+
+    private static ClientResult createClaim(long... ids) {
+        return new ClientResult(
+                ids.length, Arrays.stream(ids).mapToObj(List::<Object>of).toList());
     }
 
     private static HistoryEvent createDdl(long timestamp, String text) {

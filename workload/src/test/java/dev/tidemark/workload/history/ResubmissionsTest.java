@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.workload.client.ClientResult;
 import dev.tidemark.workload.client.Sql;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResubmissionsTest {
     private static final long COMMIT_TIMESTAMP = 100;
@@ -46,7 +51,7 @@ class ResubmissionsTest {
     void acceptsLostResultsOnlyAfterRaceOfOpenTransactions() {
         Operation interactive = Operation.of(
                 Operation.Kind.INTERACTIVE_COMMIT, PlannedTransaction.Type.DEPENDENT, WRITE_THEN_READ.getStatements());
-        Reply reply = createFailure(Resubmissions.RESULTS_NOT_RETAINED, 0);
+        Reply reply = createError(Resubmissions.RESULTS_NOT_RETAINED, "but another submission did that", 0);
         assertThat(Resubmissions.isValidError(interactive, reply, COMMIT_TIMESTAMP))
                 .isTrue();
         assertThat(Resubmissions.isValidError(interactive, reply, Long.MIN_VALUE))
@@ -54,6 +59,96 @@ class ResubmissionsTest {
         assertThat(Resubmissions.isValidError(interactive, reply, Long.MAX_VALUE))
                 .isFalse();
         assertThat(isValidDuplicate(reply, false)).isFalse();
+        assertThat(Resubmissions.isValidError(interactive, createFailure("TM001", 0), COMMIT_TIMESTAMP))
+                .isFalse();
+    }
+
+    @Test
+    void acceptsUnavailableResultOnlyOfAStatementThatNoOutcomeAnswers() {
+        Operation block = createOperation(
+                Operation.Kind.INTERACTIVE_COMMIT,
+                "SELECT 1",
+                "DELETE FROM history_flags RETURNING id",
+                "SELECT 2",
+                "DELETE FROM history_jobs",
+                "SELECT 3",
+                "SAVEPOINT section",
+                "RELEASE SAVEPOINT section");
+
+        assertThat(IntStream.range(0, 7)
+                        .filter(index -> Resubmissions.mayLackResults(block, createError("TM001", "", index))))
+                .containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            history_flags, snapshot too old       , true , true
+            history_flags, snapshot too old       , false, false
+            history_flags, its result has changed , true , false
+            history_flags, had another definition , true , false
+            history_docks, had another definition , false, true
+            """)
+    void acceptsUnrepeatableQueryOnlyAfterTheRetentionOrDdl(
+            String table, String reason, boolean mayHaveExpired, boolean isValid) {
+        Operation block = createOperation(Operation.Kind.EXPLICIT_COMMIT, "SELECT * FROM " + table);
+        Reply reply = createError("TM001", "this query cannot be repeated: " + reason, 0);
+
+        assertThat(Resubmissions.mayLackHistory(block, reply, mayHaveExpired)).isEqualTo(isValid);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SQLSTATE 57P03:, 2, true", "SQLSTATE 57P03:, 1, false", "SQLSTATE 23505:, 2, false", "fenced, 2, false"
+    })
+    void partialCommitNamesATransientCauseAndTheNextStatement(String cause, int statementNumber, boolean isValid) {
+        Reply reply = createError(
+                "TM004",
+                "%s (rolled back or skipped: statement %d and all later ones)".formatted(cause, statementNumber),
+                0);
+
+        assertThat(Resubmissions.isValidPartialCommit(WRITE_THEN_READ, reply, 1))
+                .isEqualTo(isValid);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            SINGLE_WRITE      , DELETE FROM history_flags , changed a result that this transaction received, true
+            SINGLE_WRITE      , DELETE FROM history_flags , changed the definition of a table              , true
+            ATOMIC_PIPELINE   , DELETE FROM history_flags , changed a result that this transaction received, true
+            SINGLE_WRITE      , DELETE FROM history_flags , did not catch up with concurrent writes        , true
+            SWEEP             , DELETE FROM history_bulk  , did not catch up with concurrent writes        , false
+            INTERACTIVE_COMMIT, DELETE FROM history_flags , changed a result that this transaction received, false
+            INTERACTIVE_COMMIT, DELETE FROM history_flags , changed the definition of a table              , false
+            INTERACTIVE_COMMIT, DELETE FROM history_routes, changed the definition of a table              , true
+            INTERACTIVE_COMMIT, DELETE FROM history_flags , lost its row locks                             , true
+            INTERACTIVE_COMMIT, SELECT 1 FOR UPDATE       , lost its row locks                             , false
+            INTERACTIVE_COMMIT, DELETE FROM history_flags , an unknown cause                               , true
+            """)
+    void conflictNeedsACauseThatItsOperationCanHave(Operation.Kind kind, String sql, String cause, boolean isSpurious) {
+        Operation operation = createOperation(kind, sql);
+
+        assertThat(Conflicts.isSpurious(operation, createError("40001", cause, 0)))
+                .isEqualTo(isSpurious);
+        assertThat(Conflicts.isSpurious(operation, createError("TM004", "SQLSTATE 40001: " + cause, 0)))
+                .isEqualTo(isSpurious);
+    }
+
+    private static Operation createOperation(Operation.Kind kind, String... statements) {
+        return Operation.of(
+                kind,
+                PlannedTransaction.Type.DEPENDENT,
+                Stream.of(statements).map(text -> Sql.of(text)).toList());
+    }
+
+    /** Returns an error that follows {@code resultCount} results. */
+    private static Reply createError(String sqlState, String message, int resultCount) {
+        return new Reply(
+                Collections.nCopies(resultCount, ClientResult.ofRowCount(0)),
+                new SQLException("ERROR: " + message, sqlState),
+                List.of(),
+                0,
+                0,
+                0,
+                HoldInterval.NONE);
     }
 
     private static boolean isValidDuplicate(Reply other, boolean isLater) {
