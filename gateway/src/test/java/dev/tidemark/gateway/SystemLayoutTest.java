@@ -1,5 +1,16 @@
 package dev.tidemark.gateway;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.parser.StatementParser;
+import dev.tidemark.sql.ddl.ViewEditor;
+import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.binder.BindContext;
+import dev.tidemark.core.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
@@ -27,6 +38,25 @@ class SystemLayoutTest extends GatewayFixture {
         assertThat(layouts)
                 .as("a changed layout needs a new PLANNER_VERSION; see docs/compatibility.md")
                 .containsAll(Resources.readLines(Resources.getResource(fileName), StandardCharsets.UTF_8));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V0_5, tidemark.feed_position", "V0_6, tidemark.feed_timestamp"})
+    void storedViewScansOnlyTablesThatAllGatewaysHave(ClusterVersion version, String expectedName) {
+        String text = "SELECT pg_current_xact_id()";
+        BindContext context = new BindContext(
+                Catalog.INITIAL.withClusterVersion(version.getNumber()), gateway.getSystemCatalog(), List.of());
+
+        ViewDefinition view = ViewEditor.planDefinition(
+                context, new Binder(context).bindQuery(StatementParser.parseQuery(text)), 1, "current", false, text, false);
+
+        List<String> names = new ArrayList<>();
+        Plans.visitNodes(view.plan(), node -> {
+            if (node instanceof Plan.SystemScan scan) {
+                names.add(scan.name());
+            }
+        });
+        assertThat(names).containsExactly(expectedName);
     }
 
     private static String formatLayout(SystemObject.Table table) {

@@ -1,5 +1,9 @@
 package dev.tidemark.sql.ddl;
 
+import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.core.TypeKind;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.ClusterVersion;
 import com.google.common.collect.Sets;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
@@ -78,6 +82,9 @@ public final class ViewEditor {
             String queryText,
             boolean resultTable) {
         Plan plan = new Binder(context).planView(query, materialized);
+        if (!context.getCatalog().hasReached(ClusterVersion.V0_6)) {
+            plan = useTablesOfRelease5(plan);
+        }
         SchemaReferences references = context.getSchemaTracker().getReferences();
         if (context.getSchemaTracker().looksUpNames()) {
             // It would not know the relations that are created, renamed or dropped later.
@@ -92,6 +99,15 @@ public final class ViewEditor {
         return new ViewDefinition(id, name, materialized, query.names(), queryText, plan, dependencyIds, resultTable)
                 .withReferences(context.getNamedColumns(), references)
                 .withPlannerVersion(ViewDefinition.getPlannerVersion(catalog));
+    }
+
+    /** Gateways of release 0.5.0 run the stored plan too, and have the timestamp of the feed only beside its position. */
+    private static Plan useTablesOfRelease5(Plan plan) {
+        return plan instanceof Plan.SystemScan scan && scan.name().equals("tidemark.feed_timestamp")
+                ? new Plan.Project(
+                        new Plan.SystemScan("tidemark.feed_position", List.of(), List.of(SqlType.of(TypeKind.PG_LSN), SqlType.INT8)),
+                        List.of(new Expression.Column(1, SqlType.INT8)))
+                : Plans.mapNode(plan, ViewEditor::useTablesOfRelease5, expression -> expression);
     }
 
     private static void checkReplacement(CatalogEditor editor, ViewDefinition replaced, ViewDefinition view) {
