@@ -11,6 +11,13 @@ by rank, and the list is bounded.
 
 **Test.** None is timed. The tester's script shows it; one thread now plans its 20 views in 8 seconds of CPU time.
 
-**Open.** The independent tester of this fix, a model, measured 4 to 5 s of CPU time for each such view after one plain rename, or with 15 comparisons and a changed function in its condition.
-Ten views delayed the first login by 59 and 83 s on busy cores, and their rows were right. By the code, the shortcut in `ViewReplanner.maximizeUses` applies only to the current names.
-Since 0.5.0, gateways report `starting` meanwhile, so `cluster start` no longer returns before they admit clients. `KnownViewUpgradeIssuesTest` is expected to fail: one rename multiplies the bytes that the upgrade allocates by 8 for tables of 12 columns, and by 12 for 40.
+**After a rename.** The independent tester of this fix, a model, measured 4 to 5 s of CPU time for each such view after one plain rename. One rename multiplied the bytes that the upgrade allocates by 8, for tables of 12 columns.
+The shortcut in `maximizeUses` was suspected, but most of the work was the extension of proposals that do not bind.
+
+| Change | Factor |
+|---|---|
+| Skipping the exchanges with a column that neither plan has | 7.3 |
+| Not extending proposals once a reading with only required renames uses all stored columns | 2.7 |
+| Both | 2.0 |
+
+Neither applies to a view of 0.2.0 with ORDER BY, whose stored plan may lack the sort columns. `ViewUpgradeCostTest` asserts a factor below 3. The tester's other trigger, 15 comparisons and a changed function, was not measured again.

@@ -1,28 +1,28 @@
 package dev.tidemark.gateway;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import dev.tidemark.sql.plan.Plans;
-import dev.tidemark.sql.plan.Plan;
-import dev.tidemark.sql.parser.StatementParser;
-import dev.tidemark.sql.ddl.ViewEditor;
-import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.binder.Binder;
-import dev.tidemark.sql.binder.BindContext;
-import dev.tidemark.core.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
+import dev.tidemark.core.ClusterVersion;
+import dev.tidemark.sql.binder.BindContext;
+import dev.tidemark.sql.binder.Binder;
+import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.SystemObject;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.ddl.ViewEditor;
+import dev.tidemark.sql.parser.StatementParser;
+import dev.tidemark.sql.plan.Plan;
+import dev.tidemark.sql.plan.Plans;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A stored view reads the columns of a system table by their positions, until a higher planner version has it planned again. */
 class SystemLayoutTest extends GatewayFixture {
@@ -48,7 +48,13 @@ class SystemLayoutTest extends GatewayFixture {
                 Catalog.INITIAL.withClusterVersion(version.getNumber()), gateway.getSystemCatalog(), List.of());
 
         ViewDefinition view = ViewEditor.planDefinition(
-                context, new Binder(context).bindQuery(StatementParser.parseQuery(text)), 1, "current", false, text, false);
+                context,
+                new Binder(context).bindQuery(StatementParser.parseQuery(text)),
+                1,
+                "current",
+                false,
+                text,
+                false);
 
         List<String> names = new ArrayList<>();
         Plans.visitNodes(view.plan(), node -> {

@@ -1,12 +1,11 @@
 package dev.tidemark.sql.ddl;
 
-import dev.tidemark.sql.expression.Expression;
-import dev.tidemark.core.TypeKind;
-import dev.tidemark.core.SqlType;
-import dev.tidemark.core.ClusterVersion;
 import com.google.common.collect.Sets;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
+import dev.tidemark.core.TypeKind;
 import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.BoundQuery;
@@ -16,6 +15,7 @@ import dev.tidemark.sql.catalog.SchemaReferences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewCreation;
 import dev.tidemark.sql.catalog.ViewDefinition;
+import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
 import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
@@ -105,7 +105,10 @@ public final class ViewEditor {
     private static Plan useTablesOfRelease5(Plan plan) {
         return plan instanceof Plan.SystemScan scan && scan.name().equals("tidemark.feed_timestamp")
                 ? new Plan.Project(
-                        new Plan.SystemScan("tidemark.feed_position", List.of(), List.of(SqlType.of(TypeKind.PG_LSN), SqlType.INT8)),
+                        new Plan.SystemScan(
+                                "tidemark.feed_position",
+                                List.of(),
+                                List.of(SqlType.of(TypeKind.PG_LSN), SqlType.INT8)),
                         List.of(new Expression.Column(1, SqlType.INT8)))
                 : Plans.mapNode(plan, ViewEditor::useTablesOfRelease5, expression -> expression);
     }

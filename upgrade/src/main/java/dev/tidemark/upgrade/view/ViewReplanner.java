@@ -7,6 +7,7 @@ import dev.tidemark.sql.binder.BindContext;
 import dev.tidemark.sql.binder.Binder;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.ColumnDefinition;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.ddl.PlanTerms;
@@ -89,6 +90,7 @@ final class ViewReplanner {
     /** The result of binding the text under {@code proposal}, with the numbers of its terms and subplans that differ from the stored ones. */
     private record Binding(
             Map<StoredColumn, String> proposal,
+            ViewDefinition view,
             PlanTerms terms,
             MissingUses missingUses,
             int differenceCount,
@@ -161,6 +163,7 @@ final class ViewReplanner {
         proposals.addFirst(Map.of());
         Set<Map<StoredColumn, String>> triedProposals = new HashSet<>();
         SqlException firstError = null;
+        boolean isSearchCut = false;
         while (!proposals.isEmpty()
                 && triedProposals.size() < MAX_PROPOSAL_COUNT
                 && candidates.stream().noneMatch(Candidate::isExact)) {
@@ -177,13 +180,15 @@ final class ViewReplanner {
             } catch (SqlException e) {
                 e.throwIfAbort();
                 firstError = proposal.isEmpty() ? e : firstError;
-                if (!currentNamesReadStoredColumns()) {
+                if (hasRenamedReadingOfStoredColumns()) {
+                    isSearchCut = true;
+                } else if (!currentNamesReadStoredColumns()) {
                     addCorrections(proposals, names.listCorrections(proposal, e), names);
                 }
             }
         }
         refineClosestBinding(names);
-        Candidate closest = selectCandidate(names, proposals.isEmpty());
+        Candidate closest = selectCandidate(names, proposals.isEmpty() && !isSearchCut);
         if (closest != null && (closest.isExact() || (!mayLackSortKeys() && computesStoredRows(closest.view())))) {
             return closest;
         }
@@ -222,6 +227,15 @@ final class ViewReplanner {
         return candidates.stream()
                 .takeWhile(Candidate::hasCurrentNames)
                 .anyMatch(candidate -> candidate.missingUses().hasOnlyOperations());
+    }
+
+    /** The same for renames that the text requires. That reading must then be confirmed against its alternatives. */
+    private boolean hasRenamedReadingOfStoredColumns() {
+        return !mayLackSortKeys()
+                && candidates.stream()
+                        .anyMatch(candidate -> !candidate.hasCurrentNames()
+                                && !candidate.hasDoubtfulNames()
+                                && candidate.missingUses().hasOnlyOperations());
     }
 
     /** The search is depth first among equally likely proposals. Otherwise the columns below one wrong name of a table could exhaust it. */
@@ -268,6 +282,11 @@ final class ViewReplanner {
 
     /** Tries each move of one name of {@code proposal} to another object. Returns false, and tries none, if there are too many. */
     private boolean tryAlternatives(FormerNames names, Map<StoredColumn, String> proposal) {
+        return tryAlternatives(names, proposal, _ -> true);
+    }
+
+    private boolean tryAlternatives(
+            FormerNames names, Map<StoredColumn, String> proposal, Predicate<Map<StoredColumn, String>> isTried) {
         if (expandedProposals.contains(proposal)) {
             return true;
         }
@@ -276,7 +295,9 @@ final class ViewReplanner {
         if (alternatives.size() == MAX_PROPOSAL_COUNT) {
             return false;
         }
-        alternatives.forEach(alternative -> tryAddCandidates(names, alternative, closestBinding));
+        alternatives.stream()
+                .filter(isTried)
+                .forEach(alternative -> tryAddCandidates(names, alternative, closestBinding));
         expandedProposals.add(proposal);
         return true;
     }
@@ -351,7 +372,7 @@ final class ViewReplanner {
             if (best.proposal().isEmpty() && best.missingUses().hasOnlyOperations()) {
                 // The text reads the stored columns, so moving a name to an unread column can only lose uses.
                 tryProposals(names, moves.filter(Predicate.not(names::renamesUnreadColumn)));
-            } else if (!tryAlternatives(names, best.proposal())) {
+            } else if (!tryAlternatives(names, best.proposal(), alternative -> mayRival(alternative, best))) {
                 tryProposals(names, moves);
             }
             if (best == bindingWithMostUses && best.missingUses().affectsJoins()) {
@@ -359,6 +380,34 @@ final class ViewReplanner {
                 tryProposals(names, names.streamJointExchanges(best.proposal(), storedUses::isInCondition));
             }
         }
+    }
+
+    /**
+     * Returns false if {@code alternative}, which exchanges two names of {@code best}, cannot be a better reading or another equally good
+     * one. That is so if {@code best} uses all stored columns, and one name goes to a column that neither it nor the stored plan has. The
+     * plan then stays the same, or loses a column that the stored plan can have read only by its name.
+     */
+    private boolean mayRival(Map<StoredColumn, String> alternative, Binding best) {
+        List<StoredColumn> exchanged = alternative.keySet().stream()
+                .filter(object ->
+                        !Objects.equals(alternative.get(object), best.proposal().get(object)))
+                .toList();
+        return mayLackSortKeys()
+                || !best.missingUses().hasOnlyOperations()
+                || exchanged.stream().anyMatch(column -> !isPlainColumn(column))
+                || exchanged.stream()
+                        .allMatch(column -> storedColumns.contains(column) || namesColumn(best.view(), column))
+                || exchanged.stream()
+                        .anyMatch(column -> storedColumns.contains(column) != namesColumn(best.view(), column));
+    }
+
+    /** Returns whether {@code object} is a current column that a plan reads neither to break ties nor to tell the matches of a join. */
+    private boolean isPlainColumn(StoredColumn object) {
+        if (object.position() < 0) {
+            return false;
+        }
+        ColumnDefinition column = catalog.getTable(object.tableId()).columns().get(object.position());
+        return !column.hidden() && !column.notNull();
     }
 
     private void tryProposals(FormerNames names, Stream<Map<StoredColumn, String>> proposals) {
@@ -457,6 +506,7 @@ final class ViewReplanner {
             }
             Binding binding = new Binding(
                     proposal,
+                    view,
                     terms,
                     new ColumnUses(view.plan()).findMissingUses(storedUses),
                     terms.countDifferences(storedTerms),

@@ -1,6 +1,5 @@
 package dev.tidemark.upgrade.view;
 
-import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -10,15 +9,15 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs of the upgrade of views. */
-class KnownViewUpgradeIssuesTest {
+/** The work of the upgrade of views. */
+class ViewUpgradeCostTest {
     /** The allocated bytes stand for the number of times that the text is bound. */
     @Test
-    void oneRenameDoesNotMultiplyTheWorkForAViewOfWideTables() throws Exception {
+    void oneRenameDoesNotMultiplyTheWorkForAViewOfWideTables() {
         long bytesWithoutRename = measureUpgradeBytes("ALTER TABLE t0 ADD spare int");
         long bytesWithRename = measureUpgradeBytes("ALTER TABLE t0 RENAME c1 TO renamed");
 
-        expectFailure("K463", () -> assertThat(bytesWithRename).isLessThan(3 * bytesWithoutRename));
+        assertThat(bytesWithRename).isLessThan(3 * bytesWithoutRename);
     }
 
     /** The stored plan has {@code abs} where the text has {@code -}, so that no reading is exact. */
