@@ -17,7 +17,6 @@ import dev.tidemark.sql.ddl.ViewEditor;
 import dev.tidemark.sql.ddl.ViewRebinder;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
-import dev.tidemark.sql.expression.Intrinsics;
 import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.parser.StatementParser;
 import dev.tidemark.sql.plan.Plan;
@@ -484,10 +483,10 @@ final class ViewReplanner {
         if (stored.namedColumns() == null
                 && Plans.containsNode(
                         stored.plan(),
-                        node -> Plans.listOwnExpressions(node).stream().anyMatch(ViewReplanner::readsTime))) {
-            bound = bound.withStorage(deferTimeLiterals(bound.plan()), null);
+                        node -> Plans.listOwnExpressions(node).stream().anyMatch(StoredTimes::readsTime))) {
+            bound = bound.withStorage(StoredTimes.deferTimeLiterals(bound.plan()), null);
         }
-        bound = bound.withStorage(restoreSingleTime(bound.plan()), null);
+        bound = bound.withStorage(StoredTimes.restoreSingleTime(bound.plan()), null);
         if (stored.materialized()) {
             bound = bound.withStorage(restoreZoneIndependentCalls(bound.plan()), null);
         }
@@ -539,27 +538,6 @@ final class ViewReplanner {
         }
     }
 
-    /** Releases up to 0.2.0 evaluate {@code 'now'} and {@code 'today'} at each read. */
-    private static Plan deferTimeLiterals(Plan plan) {
-        return Plans.mapNode(
-                plan,
-                ViewReplanner::deferTimeLiterals,
-                expression -> Expressions.rewrite(
-                        expression,
-                        node -> Intrinsics.isLiteral(node) && readsTime(node)
-                                ? Expressions.getChildren(node).getFirst()
-                                : node));
-    }
-
-    /** The stored plan has one expression for all current-time functions. */
-    private static Plan restoreSingleTime(Plan plan) {
-        return Plans.mapNode(
-                plan,
-                ViewReplanner::restoreSingleTime,
-                expression -> Expressions.rewrite(
-                        expression, node -> node.equals(Intrinsics.STATEMENT_START) ? Intrinsics.NOW : node));
-    }
-
     /** The first versions of {@code AT TIME ZONE} and {@code date_trunc} in a named zone ignore the session's zone, so no stored constant shows it. */
     private Plan restoreZoneIndependentCalls(Plan plan) {
         return Plans.mapNode(
@@ -578,10 +556,6 @@ final class ViewReplanner {
                     }
                     return node;
                 }));
-    }
-
-    private static boolean readsTime(Expression expression) {
-        return Expressions.containsNode(expression, Intrinsics.NOW::equals);
     }
 
     /** A column that only the stored plan reads was renamed, and its name now means something else. */
