@@ -91,6 +91,13 @@ class DataflowPropertyTest {
         checkSeeds(PlanGenerator::generateThresholdPlan, DataflowPropertyTest::assertAdvancingEqualsRecomputation);
     }
 
+    @Test
+    void joinsWithChangingBranchesEqualRecomputation() {
+        checkSeeds(
+                generator -> generator.generateThresholdPlan(true),
+                DataflowPropertyTest::assertAdvancingEqualsRecomputation);
+    }
+
     /** Past the limit on keys, the right input is resumed by keys. A stale row shows only after several changes of different rows. */
     @Test
     void joinsWithComputedInputsEqualRecomputation() {

@@ -15,10 +15,13 @@ import dev.tidemark.dataflow.source.UpdateCursor;
 import dev.tidemark.sql.expression.ComparisonOperator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.plan.Plan;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -45,6 +48,17 @@ class JoinCatchUpCostTest {
                 new Plan.Join(Plan.JoinKind.INNER, rows, cutoffs, keys, createDifferenceTest(7, 3, 100)), 0));
         plans.add(projectColumn(
                 new Plan.Join(Plan.JoinKind.INNER, rows, cutoffs, keys, createDifferenceTest(3, 7, 100)), 0));
+        // The bounds are between two microseconds, and on one.
+        for (String seconds : List.of("0.0001005", "-0.0001005", "0.0001")) {
+            plans.add(projectColumn(
+                    new Plan.Join(Plan.JoinKind.INNER, rows, cutoffs, keys, createEpochTest(7, 3, seconds)), 0));
+            plans.add(projectColumn(
+                    new Plan.Join(Plan.JoinKind.INNER, rows, cutoffs, keys, createEpochTest(3, 7, seconds)), 0));
+        }
+        for (Expression value : listConditionalValues()) {
+            plans.add(new Plan.Project(
+                    new Plan.Join(Plan.JoinKind.INNER, rows, cutoffs, keys, null), List.of(createColumn(0), value)));
+        }
         for (List<Plan.JoinKey> swappedKeys :
                 List.of(List.<Plan.JoinKey>of(), List.of(new Plan.JoinKey(0, 2, false)))) {
             // An index orders column 5 in the whole table, and column 7 within a group.
@@ -112,6 +126,43 @@ class JoinCatchUpCostTest {
         Expression difference = new Expression.Call(
                 "-(int8,int8)", List.of(createColumn(minuendColumn), createColumn(subtrahendColumn)), SqlType.INT8);
         return new Expression.Comparison(ComparisonOperator.GREATER, difference, TestPlans.createConstant(bound));
+    }
+
+    private static Expression createEpochTest(int minuendColumn, int subtrahendColumn, String seconds) {
+        Expression difference = new Expression.Call(
+                "-(timestamp,timestamp)",
+                List.of(
+                        new Expression.Column(minuendColumn, SqlType.TIMESTAMP),
+                        new Expression.Column(subtrahendColumn, SqlType.TIMESTAMP)),
+                SqlType.INTERVAL);
+        return new Expression.Comparison(
+                ComparisonOperator.GREATER,
+                new Expression.Call(
+                        "extract(text,interval)",
+                        List.of(new Expression.Constant("epoch", SqlType.TEXT), difference),
+                        SqlType.NUMERIC),
+                new Expression.Constant(new BigDecimal(seconds), SqlType.NUMERIC));
+    }
+
+    /** Each is the cutoff for ten rows, and does not depend on it for the others. */
+    private static List<Expression> listConditionalValues() {
+        List<Expression> isRare = List.of(
+                new Expression.Comparison(ComparisonOperator.LESS, createColumn(0), TestPlans.createConstant(10L)));
+        BiFunction<@Nullable Long, Long, Expression> createChoice = (rareValue, value) -> new Expression.Case(
+                isRare, List.of(TestPlans.createConstant(rareValue)), TestPlans.createConstant(value));
+        return List.of(
+                new Expression.Case(isRare, List.of(createColumn(7)), createColumn(3)),
+                new Expression.Coalesce(List.of(createChoice.apply(null, 0L), createColumn(7)), SqlType.INT8),
+                createExtreme("$least(record)", createChoice.apply(Long.MAX_VALUE, 0L)),
+                createExtreme("$least(record)", createChoice.apply(null, 0L)),
+                createExtreme("$greatest(record)", createChoice.apply(0L, Long.MAX_VALUE)));
+    }
+
+    private static Expression createExtreme(String function, Expression operand) {
+        return new Expression.Call(
+                function,
+                List.of(new Expression.Tuple(List.of(operand, createColumn(7)), SqlType.RECORD)),
+                SqlType.INT8);
     }
 
     private static void writeCutoffs(FakeDatabase database, int cutoff) {

@@ -168,6 +168,11 @@ public final class PlanGenerator {
 
     /** Returns a join of which one input is mostly used in comparisons with the other, like the cutoff of a sweep. */
     Plan generateThresholdPlan() {
+        return generateThresholdPlan(false);
+    }
+
+    /** With {@code usesBranches}, the operands of the comparisons and the outputs may choose between values of both inputs. */
+    Plan generateThresholdPlan(boolean usesBranches) {
         Plan thresholds = generateScan();
         if (random.nextInt(3) == 0) {
             Plan groups = generateAggregate(thresholds, 4);
@@ -175,12 +180,14 @@ public final class PlanGenerator {
         }
         boolean isLeft = random.nextBoolean();
         int matchedOffset = isLeft ? 4 : 0;
-        Supplier<Expression> operands =
+        Supplier<Expression> matchedValues =
                 () -> Expressions.remapColumns(generateExpression(4), column -> column + matchedOffset);
+        Supplier<Expression> changedValues =
+                () -> Expressions.remapColumns(generateExpression(4), column -> column + 4 - matchedOffset);
+        Supplier<Expression> operands =
+                usesBranches ? () -> generateBranches(matchedValues, changedValues, 2) : matchedValues;
         Supplier<Expression> comparisons = () -> new Expression.Comparison(
-                choose(List.of(ComparisonOperator.values())),
-                operands.get(),
-                Expressions.remapColumns(generateExpression(4), column -> column + 4 - matchedOffset));
+                choose(List.of(ComparisonOperator.values())), operands.get(), changedValues.get());
         List<Expression> terms = generateList(1 + random.nextInt(3), comparisons);
         Plan.JoinKind kind = random.nextBoolean() ? Plan.JoinKind.INNER : choose(List.of(Plan.JoinKind.values()));
         int matchedKey = random.nextInt(3);
@@ -198,6 +205,28 @@ public final class PlanGenerator {
         plan = random.nextInt(3) == 0 ? new Plan.Filter(plan, comparisons.get()) : plan;
         return new Plan.Project(
                 plan, List.of(operands.get(), random.nextInt(4) == 0 ? generateExpression(8) : operands.get()));
+    }
+
+    private Expression generateBranches(
+            Supplier<Expression> matchedValues, Supplier<Expression> changedValues, int depth) {
+        if (depth == 0 || random.nextInt(4) == 0) {
+            return random.nextInt(3) == 0 ? changedValues.get() : matchedValues.get();
+        }
+        Supplier<Expression> values = () -> generateBranches(matchedValues, changedValues, random.nextInt(depth));
+        Supplier<Expression> conditions = () -> new Expression.Comparison(
+                choose(List.of(ComparisonOperator.values())), matchedValues.get(), values.get());
+        int branchCount = 1 + random.nextInt(2);
+        return switch (random.nextInt(3)) {
+            case 0 ->
+                new Expression.Case(
+                        generateList(branchCount, conditions), generateList(branchCount, values), values.get());
+            case 1 -> new Expression.Coalesce(generateList(1 + branchCount, values), SqlType.INT8);
+            default ->
+                new Expression.Call(
+                        choose(List.of("$least(record)", "$greatest(record)")),
+                        List.of(new Expression.Tuple(generateList(2, values), SqlType.RECORD)),
+                        SqlType.INT8);
+        };
     }
 
     /** Returns a join of few rows with an indexed join, which has a threshold, or with an aggregate by key. */

@@ -11,7 +11,9 @@ import dev.tidemark.core.KeyCodec;
 import dev.tidemark.core.Row;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
+import dev.tidemark.core.SqlType;
 import dev.tidemark.core.Update;
+import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Evaluator;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expressions;
@@ -20,6 +22,8 @@ import dev.tidemark.sql.expression.StatementContext;
 import dev.tidemark.sql.function.ExpressionCompiler;
 import dev.tidemark.sql.logical.ColumnSets;
 import dev.tidemark.sql.plan.Plan;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -37,9 +41,11 @@ import org.jspecify.annotations.Nullable;
  * <em>operand</em> of the matched row, as {@code d.scanned_at - interval '6 hours'} is with {@code h.created_at}. Every other use is
  * a <em>fixed value</em>. If a replacement keeps the fixed values, then both versions yield the same values and errors for every
  * matched row that has no operand between an old and a new threshold, so the retraction and the insertion of that pair cancel.
+ *
+ * <p>The values in a branch of CASE or COALESCE that the matched row selects are a threshold too. Its operand is NULL for the other rows.
  */
 final class JoinThresholds {
-    /** An {@link OperandIndex} stores each row once per operand. Further thresholds count as fixed values. */
+    /** An {@link OperandIndex} stores each row once per operand. It has this many for comparisons, and about as many for other usages. Further thresholds count as fixed values. */
     private static final int MAX_OPERAND_COUNT = 4;
 
     /** For each subtraction, the magnitude of its arguments up to which it cannot fail. */
@@ -49,6 +55,18 @@ final class JoinThresholds {
             "-(int8,int8)", 1L << 61,
             "-(int4,int4)", (1L << 30) - 1);
 
+    private static final Map<String, Usage> USAGES_BY_FUNCTION =
+            Map.of("$least(record)", Usage.LEAST, "$greatest(record)", Usage.GREATEST);
+
+    private static final Expression EPOCH_UNIT = new Expression.Constant("epoch", SqlType.TEXT);
+    private static final int MICROS_SCALE = 6;
+
+    // The operands of Usage.BRANCH.
+    private static final Expression SELECTED = new Expression.Constant(0L, SqlType.INT8);
+    private static final Expression NOT_SELECTED = new Expression.Constant(null, SqlType.INT8);
+
+    private static final Range<Bytes> ALL_KEYS = Range.closed(Bytes.EMPTY, KeyCodec.getPrefixEnd(Bytes.EMPTY));
+
     private final int changedWidth;
     private final int matchedWidth;
     private final int leftWidth;
@@ -56,8 +74,20 @@ final class JoinThresholds {
     private final List<Evaluator> fixedValues = new ArrayList<>();
     private final List<Comparison> comparisons = new ArrayList<>();
 
+    /** Determines the operands that a change of a threshold affects. */
+    private enum Usage {
+        /** Those between its versions. */
+        COMPARISON,
+        /** Those from its lowest version on. */
+        LEAST,
+        /** Those up to its highest version. */
+        GREATEST,
+        /** All. */
+        BRANCH
+    }
+
     /** {@code failingRanges} has the operands for which the comparison may fail with one threshold and not with another. */
-    private record Comparison(Evaluator threshold, Evaluator operand, List<Range<Bytes>> failingRanges) {}
+    private record Comparison(Usage usage, Evaluator threshold, Evaluator operand, List<Range<Bytes>> failingRanges) {}
 
     private JoinThresholds(Plan.Join join, List<Expression> expressions, boolean isLeftChanged) {
         leftWidth = join.left().types().size();
@@ -66,7 +96,7 @@ final class JoinThresholds {
         matchedWidth = isLeftChanged ? rightWidth : leftWidth;
         int firstColumn = isLeftChanged ? 0 : leftWidth;
         changedColumns.set(firstColumn, firstColumn + changedWidth);
-        expressions.forEach(this::addExpression);
+        expressions.forEach(expression -> addExpression(expression, fixedValues));
     }
 
     /**
@@ -84,18 +114,118 @@ final class JoinThresholds {
                 : new JoinThresholds(join, expressions, isLeftChanged);
     }
 
-    private void addExpression(Expression expression) {
+    /** Adds the uses of the changed row that are no thresholds to {@code values}. */
+    private void addExpression(Expression expression, List<Evaluator> values) {
         if (!ColumnSets.readsAny(expression, changedColumns)) {
             return;
         }
         if (ColumnSets.readsOnly(expression, changedColumns)) {
-            fixedValues.add(compileForInput(expression));
-        } else if (!(expression instanceof Expression.Comparison comparison
-                && comparisons.size() < MAX_OPERAND_COUNT
-                && (tryAddThreshold(comparison.left(), comparison.right())
-                        || tryAddThreshold(comparison.right(), comparison.left())))) {
-            Expressions.getChildren(expression).forEach(this::addExpression);
+            values.add(compileForInput(expression));
+        } else if (!tryAddThresholds(expression)) {
+            Expressions.getChildren(expression).forEach(child -> addExpression(child, values));
         }
+    }
+
+    private boolean tryAddThresholds(Expression expression) {
+        long comparisonCount = comparisons.stream()
+                .filter(other -> other.usage() == Usage.COMPARISON)
+                .count();
+        if (expression instanceof Expression.Comparison comparison) {
+            return comparisonCount < MAX_OPERAND_COUNT
+                    && (tryAddThreshold(comparison.left(), comparison.right())
+                            || tryAddThreshold(comparison.right(), comparison.left()));
+        }
+        return comparisons.size() - comparisonCount < MAX_OPERAND_COUNT
+                && switch (expression) {
+                    case Expression.Case choice -> tryAddCase(choice);
+                    case Expression.Coalesce coalesce -> tryAddCoalesce(coalesce);
+                    case Expression.Call call -> tryAddExtreme(call);
+                    default -> false;
+                };
+    }
+
+    /** Returns false unless the leading conditions select some branch without reading the changed row. */
+    private boolean tryAddCase(Expression.Case choice) {
+        List<Expression> conditions = listUnchangedPrefix(choice.conditions());
+        List<Expression> operands = choice.results().stream()
+                .limit(conditions.size())
+                .map(this::selectIfChanged)
+                .toList();
+        Expression otherwise =
+                conditions.size() < choice.conditions().size() ? SELECTED : selectIfChanged(choice.otherwise());
+        if (!operands.contains(NOT_SELECTED) && otherwise.equals(SELECTED)) {
+            return false;
+        }
+        addBranches(choice, new Expression.Case(conditions, operands, otherwise));
+        return true;
+    }
+
+    private boolean tryAddCoalesce(Expression.Coalesce coalesce) {
+        List<Expression> leading = listUnchangedPrefix(coalesce.operands());
+        if (leading.isEmpty()) {
+            return false;
+        }
+        addBranches(coalesce, selectIfNull(new Expression.Coalesce(leading, coalesce.type())));
+        return true;
+    }
+
+    /** {@code operand} is NULL, or fails, only for the matched rows whose {@code choice} does not depend on the changed row. */
+    private void addBranches(Expression choice, Expression operand) {
+        List<Evaluator> values = new ArrayList<>();
+        int index = comparisons.size();
+        comparisons.add(new Comparison(
+                Usage.BRANCH,
+                (row, context) -> evaluateRow(values, row, context),
+                compileForInput(operand),
+                List.of()));
+        Expressions.getChildren(choice).forEach(child -> addExpression(child, values));
+        if (values.isEmpty()) {
+            comparisons.remove(index);
+        }
+    }
+
+    /** Handles {@code least} and {@code greatest} of one value of each input. They return the threshold if the operand is NULL. */
+    private boolean tryAddExtreme(Expression.Call call) {
+        Usage usage = USAGES_BY_FUNCTION.get(call.function());
+        if (usage == null
+                || Values.canDiffer(call.type())
+                || !(call.arguments().getFirst() instanceof Expression.Tuple tuple)
+                || tuple.elements().size() != 2) {
+            return false;
+        }
+        int changedIndex = findChangedArgument(tuple.elements());
+        if (changedIndex < 0) {
+            return false;
+        }
+        Expression threshold = tuple.elements().get(changedIndex);
+        Expression operand = tuple.elements().get(1 - changedIndex);
+        comparisons.add(new Comparison(usage, compileForInput(threshold), compileForInput(operand), List.of()));
+        comparisons.add(new Comparison(
+                Usage.BRANCH, compileForInput(threshold), compileForInput(selectIfNull(operand)), List.of()));
+        return true;
+    }
+
+    /** Returns the index of the one of two {@code arguments} that reads only the changed row, if the other does not read it, or else -1. */
+    private int findChangedArgument(List<Expression> arguments) {
+        int index = ColumnSets.readsAny(arguments.getFirst(), changedColumns) ? 0 : 1;
+        return ColumnSets.readsOnly(arguments.get(index), changedColumns)
+                        && !ColumnSets.readsAny(arguments.get(1 - index), changedColumns)
+                ? index
+                : -1;
+    }
+
+    private List<Expression> listUnchangedPrefix(List<Expression> expressions) {
+        return expressions.stream()
+                .takeWhile(expression -> !ColumnSets.readsAny(expression, changedColumns))
+                .toList();
+    }
+
+    private Expression selectIfChanged(Expression result) {
+        return ColumnSets.readsAny(result, changedColumns) ? SELECTED : NOT_SELECTED;
+    }
+
+    private static Expression selectIfNull(Expression value) {
+        return new Expression.Case(List.of(new Expression.IsNull(value)), List.of(SELECTED), NOT_SELECTED);
     }
 
     private boolean tryAddThreshold(Expression threshold, Expression operand) {
@@ -104,24 +234,31 @@ final class JoinThresholds {
         }
         if (ColumnSets.readsAny(operand, changedColumns)) {
             return Expressions.stripRelabeling(operand) instanceof Expression.Call call
-                    && tryAddDifference(call, threshold);
+                    && tryAddDifference(removeEpochExtraction(call), threshold);
         }
-        comparisons.add(new Comparison(compileForInput(threshold), compileForInput(operand), List.of()));
+        comparisons.add(
+                new Comparison(Usage.COMPARISON, compileForInput(threshold), compileForInput(operand), List.of()));
         return true;
+    }
+
+    /** Returns the call whose interval {@code call} converts to seconds, or else {@code call}. */
+    private static Expression.Call removeEpochExtraction(Expression.Call call) {
+        return call.function().equals("extract(text,interval)")
+                        && call.arguments().getFirst().equals(EPOCH_UNIT)
+                        && call.arguments().getLast() instanceof Expression.Call interval
+                ? interval
+                : call;
     }
 
     /** Solves the comparison of {@code bound} with {@code changed - operand} or {@code operand - changed} for the operand. */
     private boolean tryAddDifference(Expression.Call call, Expression bound) {
         Long magnitude = SAFE_MAGNITUDES.get(call.function());
-        if (magnitude == null) {
+        int changedIndex = magnitude == null ? -1 : findChangedArgument(call.arguments());
+        if (magnitude == null || changedIndex < 0) {
             return false;
         }
-        int changedIndex = ColumnSets.readsAny(call.arguments().getFirst(), changedColumns) ? 0 : 1;
         Expression changed = call.arguments().get(changedIndex);
         Expression operand = call.arguments().get(1 - changedIndex);
-        if (!ColumnSets.readsOnly(changed, changedColumns) || ColumnSets.readsAny(operand, changedColumns)) {
-            return false;
-        }
         Evaluator changedEvaluator = compileForInput(changed);
         Evaluator boundEvaluator = compileForInput(bound);
         Evaluator threshold = (row, context) -> {
@@ -137,6 +274,7 @@ final class JoinThresholds {
         };
         fixedValues.add(boundEvaluator);
         comparisons.add(new Comparison(
+                Usage.COMPARISON,
                 threshold,
                 compileForInput(operand),
                 List.of(
@@ -145,7 +283,10 @@ final class JoinThresholds {
         return true;
     }
 
-    /** Returns an integer as it is, and the microseconds by which an interval compares. Any offset is valid for NULL. */
+    /**
+     * Returns an integer as it is, and the microseconds by which an interval or a number of seconds compares. Any offset is valid for NULL.
+     * Operands are integers, so rounding down loses none of those between two thresholds.
+     */
     private static long toOffset(@Nullable Object bound) {
         return switch (bound) {
             case null -> 0;
@@ -153,6 +294,12 @@ final class JoinThresholds {
                 LongMath.saturatedAdd(
                         LongMath.saturatedMultiply(interval.getSpanDays(), Interval.MICROS_PER_DAY),
                         interval.getSpanMicros());
+            case BigDecimal seconds ->
+                seconds.movePointRight(MICROS_SCALE)
+                        .max(BigDecimal.valueOf(Long.MIN_VALUE))
+                        .min(BigDecimal.valueOf(Long.MAX_VALUE))
+                        .setScale(0, RoundingMode.FLOOR)
+                        .longValue();
             default -> (Long) bound;
         };
     }
@@ -216,6 +363,13 @@ final class JoinThresholds {
             return false;
         }
         for (int index = 0; index < ranges.size(); index++) {
+            Comparison comparison = comparisons.get(index);
+            if (comparison.usage() == Usage.BRANCH) {
+                if (!haveEqualValues(versions, index)) {
+                    ranges.get(index).add(ALL_KEYS);
+                }
+                continue;
+            }
             NavigableSet<Bytes> keys = new TreeSet<>();
             boolean hasNull = false;
             for (Update version : versions) {
@@ -226,11 +380,22 @@ final class JoinThresholds {
                 if (hasNull) {
                     return false;
                 }
-                ranges.get(index).add(Range.closed(keys.first(), keys.last()));
-                ranges.get(index).addAll(comparisons.get(index).failingRanges());
+                ranges.get(index)
+                        .add(Range.closed(
+                                comparison.usage() == Usage.GREATEST ? ALL_KEYS.lowerEndpoint() : keys.first(),
+                                comparison.usage() == Usage.LEAST ? ALL_KEYS.upperEndpoint() : keys.last()));
+                ranges.get(index).addAll(comparison.failingRanges());
             }
         }
         return true;
+    }
+
+    private static boolean haveEqualValues(List<Update> versions, int column) {
+        return versions.stream()
+                        .map(version -> version.row().slice(column, column + 1))
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     private static Row evaluateRow(List<Evaluator> evaluators, Row row, StatementContext context) {

@@ -29,6 +29,7 @@ class ContendedWriteProgressTest extends SingleNodeFixture {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             INSERT INTO events DEFAULT VALUES | WHERE created_at < (SELECT max(created_at) FROM events) - interval '1 day'
+            INSERT INTO events DEFAULT VALUES | WHERE extract(epoch FROM (SELECT max(created_at) FROM events) - created_at) > 86400
             UPDATE depots SET scanned_at = now() | USING depots WHERE depots.id = depot AND scanned_at - created_at > interval '1 day'
             """)
     void deleteWithMovingCutoffCommitsBesideWriters(String writerSql, String condition) throws Exception {
@@ -41,7 +42,7 @@ class ContendedWriteProgressTest extends SingleNodeFixture {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "DELETE FROM events USING depots WHERE depots.id = depot AND extract(epoch FROM scanned_at - created_at) > 86400",
+                "DELETE FROM events USING depots WHERE depots.id = depot AND extract(epoch FROM scanned_at - created_at) / 3600 > 24",
                 "UPDATE events SET created_at = scanned_at FROM depots WHERE depots.id = depot"
             })
     void sweepOfUpdatedJoinedRowsCommitsBesideWriters(String sweepSql) throws Exception {
