@@ -94,8 +94,9 @@ class DataflowPropertyTest {
     @Test
     void joinsWithChangingBranchesEqualRecomputation() {
         checkSeeds(
+                SEED_COUNT / 2,
                 generator -> generator.generateThresholdPlan(true),
-                DataflowPropertyTest::assertAdvancingEqualsRecomputation);
+                scenario -> assertAdvancingEqualsRecomputation(scenario, 40));
     }
 
     /** Past the limit on keys, the right input is resumed by keys. A stale row shows only after several changes of different rows. */

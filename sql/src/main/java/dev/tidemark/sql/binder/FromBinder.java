@@ -133,7 +133,8 @@ final class FromBinder {
             }
             context.getDependencyIds().add(view.id());
             context.requirePrivilege(view.id(), Privilege.SELECT);
-            Projection projection = new PlanImporter(planning, context.getCatalog()).importPlan(view.plan());
+            Projection projection =
+                    new PlanImporter(planning, context.getCatalog()).importPlan(planning.rewriteView(view));
             Relation rows = context.getVolatileCalls().renumberCalls(planning.checkRelation(projection.relation()));
             return new Source(
                     context.getProtectedViews().protectView(context.getCatalog(), view, planning, rows),

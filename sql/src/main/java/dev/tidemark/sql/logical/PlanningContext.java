@@ -9,10 +9,12 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.catalog.ViewFragment;
 import dev.tidemark.sql.expression.Expression;
 import dev.tidemark.sql.expression.Expression.Column;
 import dev.tidemark.sql.expression.Expressions;
+import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.syntax.FromNode;
 import dev.tidemark.sql.value.WorkMeter;
 import java.util.ArrayList;
@@ -40,6 +42,8 @@ public final class PlanningContext {
     /** The catalog that defines the view fragments among the scans. */
     private Catalog viewCatalog = Catalog.INITIAL;
 
+    private UnaryOperator<Plan> viewRewriter = UnaryOperator.identity();
+
     /** The calls that may have side effects, by identity. A stored definition has none. */
     private final Set<FromNode.TableFunction> directCalls = Sets.newIdentityHashSet();
 
@@ -57,6 +61,15 @@ public final class PlanningContext {
     void addDomain(Column firstColumn, Map<Integer, Column> copies) {
         // The domain of a domain has the same columns as its copy of that one.
         domains.putIfAbsent(firstColumn.index(), new Domain(firstColumn.index(), copies));
+    }
+
+    /** {@code rewriter} returns an equivalent of the plan of a materialized view that suits this statement. */
+    public void setViewRewriter(UnaryOperator<Plan> rewriter) {
+        viewRewriter = rewriter;
+    }
+
+    public Plan rewriteView(ViewDefinition view) {
+        return view.materialized() ? viewRewriter.apply(view.plan()) : view.plan();
     }
 
     public boolean hasDomains() {

@@ -103,8 +103,7 @@ public final class Statistics {
     }
 
     /** As {@link #findCount}, for a count that decides between two plans by itself. */
-    @Nullable
-    Double requireCount(Probe probe) {
+    public @Nullable Double requireCount(Probe probe) {
         Double count = findCount(probe);
         if (countProbes.contains(probe)) {
             requiredProbes.add(probe);

@@ -53,11 +53,8 @@ public final class ExtremeLookups {
                 : groupPlanner.apply(new Plan.Aggregate(aggregate.input(), aggregate.keys(), List.copyOf(calls)));
         Map<AggregateCall, Integer> positions = new HashMap<>();
         calls.forEach(call -> positions.put(call, groupWidth + calls.indexOf(call)));
-        List<Plan.JoinKey> keys = IntStream.range(0, groupWidth)
-                .mapToObj(column -> new Plan.JoinKey(column, column, true))
-                .toList();
         for (AggregateCall call : extremes) {
-            result = new Plan.Join(Plan.JoinKind.LEFT, result, createFirstRowPlan(aggregate, call), keys, null);
+            result = joinFirstRows(result, aggregate, call);
             positions.put(call, result.types().size() - 1);
         }
         List<Expression> outputs =
@@ -67,6 +64,14 @@ public final class ExtremeLookups {
                 .forEach(call ->
                         outputs.add(new Expression.Column(Objects.requireNonNull(positions.get(call)), call.type())));
         return new Plan.Project(result, outputs);
+    }
+
+    /** Adds the columns of {@link #createFirstRowPlan} to {@code groups}, which starts with the keys of {@code aggregate}. */
+    static Plan joinFirstRows(Plan groups, Plan.Aggregate aggregate, AggregateCall call) {
+        List<Plan.JoinKey> keys = IntStream.range(0, aggregate.keys().size())
+                .mapToObj(column -> new Plan.JoinKey(column, column, true))
+                .toList();
+        return new Plan.Join(Plan.JoinKind.LEFT, groups, createFirstRowPlan(aggregate, call), keys, null);
     }
 
     /** Returns the plan of the group keys and the value of {@code call}, for the groups in which it is not NULL. */

@@ -32,8 +32,10 @@ import dev.tidemark.sql.optimizer.Optimizer;
 import dev.tidemark.sql.optimizer.Statistics;
 import dev.tidemark.sql.plan.AggregateCall;
 import dev.tidemark.sql.plan.ConstraintTiming;
+import dev.tidemark.sql.plan.ExtremeMerger;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
+import dev.tidemark.sql.plan.Probe;
 import dev.tidemark.sql.plan.SortKey;
 import dev.tidemark.sql.plan.StatementPlan;
 import dev.tidemark.sql.syntax.DataStatement;
@@ -55,6 +57,9 @@ final class DataStatementPlanner {
             new ResultColumn("timestamp", SqlType.INT8),
             new ResultColumn("progress", SqlType.BOOLEAN),
             new ResultColumn("diff", SqlType.INT8));
+
+    /** A commit request can carry several groups of this size. */
+    private static final int MAX_SMALL_GROUP_ROW_COUNT = 256;
 
     private final BindContext context;
     private final Binder binder;
@@ -113,6 +118,12 @@ final class DataStatementPlanner {
         return query;
     }
 
+    private boolean hasSmallGroups(Probe.RowsPerKey probe) {
+        return context.getCatalog().getTable(probe.tableId()).hasCompleteKey(probe.columns())
+                && statistics.requireCount(probe) instanceof Double rowCount
+                && rowCount <= MAX_SMALL_GROUP_ROW_COUNT;
+    }
+
     private void planLocks(Relation statement) {
         locks = new LockPlanner(statement, this::planQuery)
                 .planLocks(context.getLockedQueries().listRows());
@@ -125,6 +136,12 @@ final class DataStatementPlanner {
     }
 
     private Action planAction(DataStatement statement) {
+        if (statement instanceof DataStatement.Insert
+                || statement instanceof DataStatement.Update
+                || statement instanceof DataStatement.Delete
+                || statement instanceof DataStatement.Merge) {
+            context.getPlanning().setViewRewriter(plan -> ExtremeMerger.mergeLookups(plan, this::hasSmallGroups));
+        }
         return switch (statement) {
             case DataStatement.Select select -> planSelect(select);
             case DataStatement.Insert insert -> planInsert(insert);
