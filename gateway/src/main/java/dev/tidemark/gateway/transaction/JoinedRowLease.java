@@ -117,8 +117,11 @@ final class JoinedRowLease implements AutoCloseable {
                 .toSpecs();
         Set<RowKey> changedKeys = new HashSet<>();
         for (int tableId : fanOut.getTableIds()) {
-            List<ReadSpec> tableReads =
-                    reads.stream().filter(spec -> spec.tableId() == tableId).toList();
+            // A read set keeps the reduction of a read that counts keys, whose changes are not rows of the table.
+            List<ReadSpec> tableReads = reads.stream()
+                    .filter(spec -> spec.tableId() == tableId)
+                    .map(spec -> spec.withReduction(null))
+                    .toList();
             for (List<ReadSpec> batch : Lists.partition(tableReads, MAX_OPEN_READ_COUNT)) {
                 List<Integer> primaryKey =
                         liveTransaction.getCatalog().getTable(tableId).primaryKey();

@@ -59,7 +59,7 @@ class JoinedRowLeaseTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "DELETE FROM audit USING accounts WHERE accounts.id = audit.branch AND least(audit.balance, accounts.balance) = -1",
+                "DELETE FROM audit USING accounts WHERE accounts.id = audit.branch AND abs(audit.balance - accounts.balance) = -1",
                 "UPDATE audit SET balance = (SELECT sum(balance) FROM accounts)"
             })
     void sweepThatJoinsAllRowsAgainCommits(String sql) {
@@ -94,6 +94,33 @@ class JoinedRowLeaseTest {
         }
 
         runClient("sweeper", client -> sweep.complete(client.executeWrite(sql)));
+
+        assertThat(sweep.join().error()).isNull();
+        assertThat(cluster.getLeasedKeys()).containsExactly(KeyCodec.encode(1L));
+    }
+
+    /** The check of the foreign key reads counts of keys from the joined table, which are not rows of it. */
+    @Test
+    void sweepThatReferencesTheJoinedTableCommitsBesideItsDeletions() {
+        createCluster(3);
+        runClient("loader2", client -> {
+            client.executeDdl(
+                    "CREATE TABLE quotes (account_id int REFERENCES accounts ON DELETE CASCADE, total bigint)");
+            client.executeWrite("INSERT INTO accounts SELECT n, 1, 0 FROM generate_series(3, 400) AS n");
+        });
+        startIncrements(_ -> {});
+        AtomicInteger deletedId = new AtomicInteger(2);
+        startWriter(
+                "deleter",
+                () -> "DELETE FROM accounts WHERE id = "
+                        + (cluster.getLeasedKeys().isEmpty() ? deletedId.incrementAndGet() : -1),
+                _ -> {});
+
+        runClient(
+                "sweeper",
+                client -> sweep.complete(
+                        client.executeWrite(
+                                "INSERT INTO quotes SELECT id, (SELECT sum(balance) FROM accounts WHERE balance > 0) FROM accounts")));
 
         assertThat(sweep.join().error()).isNull();
         assertThat(cluster.getLeasedKeys()).containsExactly(KeyCodec.encode(1L));
