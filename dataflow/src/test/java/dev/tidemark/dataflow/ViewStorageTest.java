@@ -186,6 +186,19 @@ class ViewStorageTest {
     }
 
     @Test
+    void equalPartsOfAViewShareOneFragment() {
+        Plan counts = new Plan.Aggregate(JOIN, List.of(createColumn(2)), List.of(createCall("count")));
+        Plan definition = new Plan.Union(List.of(counts, counts, counts));
+        int id = views.createView(definition);
+        views.maintainCopies(() -> true, false);
+        database.beginTransaction();
+        database.deleteRow(INDEXED, Row.of(0L));
+
+        assertThat(views.getView(id).listFragments()).hasSize(1);
+        assertThat(queryRows(views.getView(id).plan())).isEqualTo(queryRows(definition));
+    }
+
+    @Test
     void keyJoinStoresOnlyIndexesOfItsInputs() {
         int id = views.createView(JOIN);
         views.createIndex(id, List.of(7));

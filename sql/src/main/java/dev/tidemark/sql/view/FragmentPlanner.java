@@ -26,6 +26,7 @@ import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -38,6 +39,17 @@ final class FragmentPlanner {
     private final ViewDefinition view;
     private final IntSupplier ids;
     private final List<ViewFragment> fragments = new ArrayList<>();
+
+    /** Full joins and correlated subqueries copy their inputs, so a nested view has many equal parts. They share one fragment. */
+    private final Map<Contents, Integer> idsByContents = new HashMap<>();
+
+    private record Contents(
+            Plan rows,
+            int groupWidth,
+            int keyWidth,
+            @Nullable AggregateLayout layout,
+            List<SqlType> types,
+            boolean isLocal) {}
 
     FragmentPlanner(Catalog catalog, ViewDefinition view, IntSupplier ids) {
         this.catalog = catalog;
@@ -163,18 +175,26 @@ final class FragmentPlanner {
         columns.addAll(layout == null ? List.of() : layout.sums());
         Plan rows = new Plan.Project(input, columns);
         int groupWidth = layout == null ? keys.size() : layout.groupWidth();
+        boolean isLocal = !requiresTable && LinearPlan.collapse(rows).source() instanceof Plan.Scan;
+        int id = idsByContents.computeIfAbsent(
+                new Contents(rows, groupWidth, keyWidth, layout, types, isLocal), this::createFragment);
+        return new Plan.ViewScan(id, new AccessPath.Full(), null, rows, groupWidth, types);
+    }
+
+    /** Returns the id of the new fragment. */
+    private int createFragment(Contents contents) {
         int id = ids.getAsInt();
         TableDefinition.Index copy = new TableDefinition.Index(
                 ids.getAsInt(),
                 view.name(),
-                IntStream.range(0, groupWidth).boxed().toList());
+                IntStream.range(0, contents.groupWidth()).boxed().toList());
         fragments.add(new ViewFragment(
-                ViewFragment.createTable(id, view.name(), types, List.of(), List.of(copy)),
-                rows,
-                keyWidth,
-                layout,
-                !requiresTable && LinearPlan.collapse(rows).source() instanceof Plan.Scan));
-        return new Plan.ViewScan(id, new AccessPath.Full(), null, rows, groupWidth, types);
+                ViewFragment.createTable(id, view.name(), contents.types(), List.of(), List.of(copy)),
+                contents.rows(),
+                contents.keyWidth(),
+                contents.layout(),
+                contents.isLocal()));
+        return id;
     }
 
     /** Stored keys compare by SQL equality, so the text of a value keeps {@code 1.0} and {@code 1.00} in separate rows. */

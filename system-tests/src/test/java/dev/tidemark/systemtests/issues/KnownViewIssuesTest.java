@@ -3,8 +3,8 @@ package dev.tidemark.systemtests.issues;
 import static dev.tidemark.core.ExpectedFailure.allowFailure;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static dev.tidemark.systemtests.views.ViewMetrics.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
 import java.sql.Connection;
@@ -13,8 +13,10 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs of materialized views. */
 class KnownViewIssuesTest {
+    private static final String SCAN_COUNTER = "tidemark_worker_rows_scanned_total";
+
     @Test
-    void deeplyNestedViewIsReadableSoonAfterSmallWrites() throws Exception {
+    void smallWritesToADeeplyNestedViewExamineFewRows() throws Exception {
         try (TestCluster cluster = TestCluster.start(1);
                 Connection client = cluster.connect()) {
             executeAll(client, """
@@ -42,6 +44,7 @@ class KnownViewIssuesTest {
             // A read evaluates the definition until the hidden tables are built.
             Thread.sleep(Duration.ofSeconds(2));
             assertThat(readLong(client, "SELECT count(*) FROM running_counts")).isEqualTo(12);
+            double earlierCount = sumCounter(cluster, SCAN_COUNTER);
             executeAll(client, """
                     insert into events values (5,1,3,'');
                     update events set b=2,t='a' where id=1;
@@ -49,12 +52,15 @@ class KnownViewIssuesTest {
                     insert into events values (7,1,4,'b');
                     insert into events values (7,3,1,'ab');
                     delete from items where id=0;""".split(";"));
-            executeAll(client, "SET statement_timeout = '1s'");
+            readLong(client, "SELECT count(*) FROM running_counts");
+            // The maintainers follow meanwhile.
+            Thread.sleep(Duration.ofSeconds(2));
 
             allowFailure(
                     "K154",
-                    () -> assertThatCode(() -> readLong(client, "SELECT count(*) FROM running_counts"))
-                            .doesNotThrowAnyException());
+                    () -> assertThat(sumCounter(cluster, SCAN_COUNTER) - earlierCount)
+                            .as("rows examined, of about 25,000")
+                            .isLessThan(500_000));
         }
     }
 }
