@@ -1,9 +1,11 @@
 package dev.tidemark.gateway.transaction;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.RequestLimits;
 import dev.tidemark.gateway.statement.CommitReport;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -126,6 +128,33 @@ class SeveralMaximaFoldTest {
             assertReport(writer, 7, 1_999, 0);
         });
         platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
+    }
+
+    /** A simulated gateway has no estimates, so it assumes large groups. */
+    @Test
+    void readsOfLargeGroupsDoNotGrowWithTheirMaxima() throws Exception {
+        SimulatedPlatform platform = new SimulatedPlatform(1);
+        SimulatedCluster cluster = new SimulatedCluster(platform, 1 << 20);
+        SimulatedClient reporter =
+                new SimulatedClient("reporter", platform, cluster, RequestLimits.DEFAULT, new SimulatedHistory());
+        List<Integer> callCounts = new ArrayList<>();
+        platform.runInBackground(() -> {
+            createTables(reporter, 2_000);
+            reporter.executeDdl("ALTER TABLE prices ADD COLUMN region int DEFAULT 7");
+            reporter.executeDdl("CREATE MATERIALIZED VIEW extremes AS SELECT region, max(bid) a, min(bid) b,"
+                    + " max(ask) c, min(ask) d, max(id) e, min(id) f FROM prices GROUP BY region");
+            for (String values : List.of("1, a, 0", "2, a + b + c + d + e + f, 0")) {
+                int earlierCount = cluster.getWorkerCallCount();
+                assertThat(reporter.executeWrite("INSERT INTO reports SELECT " + values + " FROM extremes")
+                                .error())
+                        .isNull();
+                callCounts.add(cluster.getWorkerCallCount() - earlierCount);
+            }
+        });
+        platform.runUntilIdle(TimeUnit.MINUTES.toNanos(1));
+
+        assertThat(callCounts).hasSize(2);
+        expectFailure("K112", () -> assertThat(callCounts.getLast()).isLessThanOrEqualTo(2 * callCounts.getFirst()));
     }
 
     private static void createTables(SimulatedClient owner, int rowCount) {

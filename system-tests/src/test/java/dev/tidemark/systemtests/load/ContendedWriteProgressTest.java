@@ -7,12 +7,15 @@ import static dev.tidemark.systemtests.fixture.Queries.readLong;
 import static dev.tidemark.systemtests.views.ViewMetrics.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.systemtests.fixture.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -121,10 +124,52 @@ class ContendedWriteProgressTest extends SingleNodeFixture {
                         Thread::startVirtualThread))
                 .toList();
 
-        allowFailure(
-                "K112",
-                () -> assertThat(outcomes.stream().map(CompletableFuture::join).distinct())
-                        .containsOnly(SUCCESS));
+        assertThat(outcomes.stream().map(CompletableFuture::join).distinct()).containsOnly(SUCCESS);
+    }
+
+    /** A query uses the look-ups of the view, and a write one aggregate of its small groups. Each write catches up on two more. */
+    @Test
+    void writeReadsTheSameExtremesAsAQuery() throws Exception {
+        Random random = new Random(1);
+        Connection writer = openConnections(1).getFirst();
+        String selection = "SELECT * FROM extremes WHERE region IS NULL OR region <> 2";
+        executeAll(
+                connection,
+                "SET tidemark.pipeline_mode = 'atomic'",
+                "CREATE TABLE prices (id int PRIMARY KEY, region int, lane text, bid int, ask int, note text)",
+                "CREATE MATERIALIZED VIEW extremes AS SELECT region, lane, max(bid) a, min(bid) b, count(*), max(ask) c,"
+                        + " min(note) d FROM prices WHERE id % 7 > 0 GROUP BY region, lane",
+                "CREATE TABLE reports AS " + selection);
+        Supplier<String> values = () -> random.nextInt(3) == 0 ? "NULL" : "'" + random.nextInt(3) + "'";
+        Supplier<String> writes = () ->
+                "INSERT INTO prices VALUES (%d, %s, %s, %s, %s, %s) ON CONFLICT (id) DO UPDATE SET (region, bid, ask) = (excluded.region, excluded.bid, excluded.ask)"
+                        .formatted(
+                                random.nextInt(30),
+                                values.get(),
+                                values.get(),
+                                values.get(),
+                                values.get(),
+                                values.get());
+        String insertion = "INSERT INTO reports " + selection;
+        for (int step = 0; step < 60; step++) {
+            executeAll(connection, "DELETE FROM reports", "BEGIN", insertion);
+            executeAll(writer, writes.get(), writes.get());
+            if (executeForOutcome(connection, "COMMIT").startsWith("40001")) {
+                // The number of groups has changed.
+                executeAll(connection, insertion);
+            }
+
+            assertThat(readLong(
+                            connection,
+                            "SELECT count(*) FROM ((TABLE reports EXCEPT ALL %1$s) UNION ALL (%1$s EXCEPT ALL TABLE reports)) d"
+                                    .formatted(selection)))
+                    .as("differences in step %d", step)
+                    .isZero();
+        }
+        assertThat(Queries.listRows(connection, "EXPLAIN ANALYZE " + insertion).toString())
+                .doesNotContain("Limit 1");
+        assertThat(Queries.listRows(connection, "EXPLAIN ANALYZE " + selection).toString())
+                .contains("Limit 1");
     }
 
     @Test
