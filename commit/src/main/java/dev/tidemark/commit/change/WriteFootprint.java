@@ -52,9 +52,12 @@ public record WriteFootprint(
     /** Returns whether {@code other}, a write of the same table, changes so many of the same rows that a catch-up would cost more than a scan. */
     public boolean overlaps(WriteFootprint other) {
         return catalogVersion == other.catalogVersion
-                && (statementHash == other.statementHash
-                        || selectsMostOf(other.sampledRows)
-                        || other.selectsMostOf(sampledRows));
+                && (isSameStatement(other) || selectsMostOf(other.sampledRows) || other.selectsMostOf(sampledRows));
+    }
+
+    /** Returns whether {@code other} has the same plan and parameters, and so about as much work. */
+    public boolean isSameStatement(WriteFootprint other) {
+        return statementHash == other.statementHash;
     }
 
     private boolean selectsMostOf(List<Row> rows) {

@@ -13,11 +13,11 @@ import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.expression.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /**
  * Finds out from the first updates of a large write whether older ones are changing the same rows, or have done so since its timestamp. Each of their commits would
@@ -30,6 +30,9 @@ public final class OverlapCheck {
     /** If no older write ends for this long, the statement runs beside them, so that none acts as a lock. */
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** The same for an older execution of the same statement. Beside it, this one would not end sooner, and would stage all rows twice. */
+    private static final long MAX_SAME_STATEMENT_WAIT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
     private final StageClient stages;
     private final ExecutablePlan plan;
     private final StatementContext context;
@@ -40,12 +43,12 @@ public final class OverlapCheck {
     /** Ends an evaluation that should wait. Its stage is open and empty, and whoever catches it must use or drop that stage. */
     public static final class OverlapException extends RuntimeException {
         private final long stageId;
-        private final transient Set<Long> blockerIds;
+        private final transient SortedMap<Long, Long> timeoutNanosByBlockerId;
 
-        private OverlapException(long stageId, Set<Long> blockerIds) {
+        private OverlapException(long stageId, SortedMap<Long, Long> timeoutNanosByBlockerId) {
             super(null, null, false, false);
             this.stageId = stageId;
-            this.blockerIds = blockerIds;
+            this.timeoutNanosByBlockerId = timeoutNanosByBlockerId;
         }
 
         public long getStageId() {
@@ -98,16 +101,20 @@ public final class OverlapCheck {
                 oldRows.stream()
                         .filter(row -> row.getEncoded().length <= WriteFootprint.MAX_PART_BYTES)
                         .toList());
-        Set<Long> blockerIds = requestOlderClaims(
-                        stages,
-                        new SequencerRequest.ClaimRows(stageId, tableId, readTimestamp, footprint.encode()),
-                        cancellation)
-                .stream()
-                .filter(claim -> footprint.overlaps(WriteFootprint.decode(claim.description())))
-                .map(SequencerRequest.ClaimRows::stageId)
-                .collect(Collectors.toSet());
-        if (!blockerIds.isEmpty()) {
-            throw new OverlapException(stageId, blockerIds);
+        SortedMap<Long, Long> timeoutNanosByBlockerId = new TreeMap<>();
+        for (SequencerRequest.ClaimRows claim : requestOlderClaims(
+                stages,
+                new SequencerRequest.ClaimRows(stageId, tableId, readTimestamp, footprint.encode()),
+                cancellation)) {
+            WriteFootprint older = WriteFootprint.decode(claim.description());
+            if (footprint.overlaps(older)) {
+                timeoutNanosByBlockerId.put(
+                        claim.stageId(),
+                        footprint.isSameStatement(older) ? MAX_SAME_STATEMENT_WAIT_NANOS : MAX_WAIT_NANOS);
+            }
+        }
+        if (!timeoutNanosByBlockerId.isEmpty()) {
+            throw new OverlapException(stageId, timeoutNanosByBlockerId);
         }
     }
 
@@ -115,10 +122,10 @@ public final class OverlapCheck {
     public static void awaitOlderWrites(StageClient stages, OverlapException overlap, Cancellation cancellation) {
         Platform platform = stages.cluster().platform();
         long progressNanos = platform.getNanos();
-        for (long blockerId : new TreeSet<>(overlap.blockerIds)) {
-            ReservationId claim = new ReservationId(ReservationId.Kind.CLAIM, blockerId);
+        for (Map.Entry<Long, Long> blocker : overlap.timeoutNanosByBlockerId.entrySet()) {
+            ReservationId claim = new ReservationId(ReservationId.Kind.CLAIM, blocker.getKey());
             while (stages.cluster().sequencer().awaitReservation(claim, overlap.stageId, cancellation)) {
-                if (platform.getNanos() - progressNanos >= MAX_WAIT_NANOS) {
+                if (platform.getNanos() - progressNanos >= blocker.getValue()) {
                     return;
                 }
             }

@@ -94,6 +94,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     private volatile @Nullable Stage stage;
     private boolean stageCommitted;
     private boolean checksOverlap;
+    private boolean hasClaim;
 
     /** Present while it holds the first updates back from a stage that is not open yet. */
     private @Nullable OverlapCheck overlapCheck;
@@ -133,6 +134,9 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         while (!queuedUpdates.isEmpty()) {
             current.add(queuedUpdates.remove(), liveTransaction.getCatalog());
         }
+        if (hasClaim) {
+            current.renewClaim();
+        }
         return current;
     }
 
@@ -152,6 +156,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     /** Takes over the stage of an earlier evaluation, waits for the writes that it overlaps, and moves past them. It must have no statements. */
     void awaitOlderWrites(OverlapCheck.OverlapException overlap) {
         adoptStage(overlap.getStageId());
+        hasClaim = true;
         state.setPhase(Progress.Phase.CATCHING_UP);
         OverlapCheck.awaitOlderWrites(stages, overlap, getCancellation());
         moveTo(state.refreshSnapshot());
@@ -462,6 +467,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
 
     private void claimRows(OverlapCheck check) {
         Stage opened = openStageWithoutUpdates();
+        hasClaim = true;
         try {
             check.claimRows(
                     opened.getId(),

@@ -90,6 +90,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     private long logDigest;
     private double shortPageProbability = 0.1;
     private Predicate<WorkerProtocol.PrepareStage> hasWrongChecksum = _ -> false;
+    private Consumer<Object> callListener = _ -> {};
     private Consumer<CommitRequest> commitListener = _ -> {};
     private boolean declinesRanges;
     private int encodedPageCount;
@@ -159,6 +160,11 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
 
     void setCommitListener(Consumer<CommitRequest> listener) {
         commitListener = listener;
+    }
+
+    /** {@code listener} receives the request of each call to the sequencer or to a worker. */
+    void setCallListener(Consumer<Object> listener) {
+        callListener = listener;
     }
 
     /** Loses the response to the next commit request, which must commit, after {@code action} has run with its timestamp. */
@@ -359,6 +365,7 @@ final class SimulatedCluster implements Transport, LeaderCaller, SequencerClock 
     @SuppressWarnings("unchecked")
     private <Q, R> CompletableFuture<R> startDelivery(
             Endpoint<Q, R> endpoint, Q request, Function<Object, CompletableFuture<?>> handler) {
+        callListener.accept(request);
         CompletableFuture<R> result = new CompletableFuture<>();
         Q message = endpoint.requestCodec().decode(endpoint.requestCodec().encode(request));
         long delayNanos = platform.drawDelayNanos(NETWORK_DELAY_NANOS);
