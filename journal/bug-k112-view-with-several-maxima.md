@@ -56,3 +56,19 @@ With 21 maxima the longest statements took 15, 6.5 and 4.3 s in three rounds, wh
 With 20 writers, those made about 250 reads for each attempt, and 95 of 110 attempts were mismatches.
 
 A fix must read a small group once for all its maxima. Each write of a row changes all of them, so three rows for each maximum are soon used up.
+
+## Small groups are read once
+
+For a write, `ExtremeMerger` turns four or more look-ups of a view back into one aggregate if a typical group has under about 500 rows. The sequencer can apply any change to that read.
+One node on five cores of a busy machine, 150 writers and 200 sessions that insert twice, in three rounds from a cold start:
+
+| Longest statement, s; mismatches | Before | After |
+|---|---|---|
+| 21 maxima | 4.6, 0.8, 0.5; 10 | 1.0, 0.3, 0.2; 0 |
+| 57 maxima | 2.8, 1.3, 3.2; 44 | 1.1, 0.3, 0.3; 0 |
+
+**Cost.** Such a write needs an estimate, and reads the whole of a group that is far larger than the typical one.
+
+**Tests.** `ContendedWriteProgressTest.writesThatReadViewWithManyMaximaCommitBesideWriters` must now pass, and `writeReadsTheSameExtremesAsAQuery` compares both plans.
+
+**Open.** Large groups still take two sequential reads for each maximum: `SeveralMaximaFoldTest.readsOfLargeGroupsDoNotGrowWithTheirMaxima` is expected to fail. Writes that cannot be folded still share the reservations of a range.

@@ -27,4 +27,19 @@ A full fix must evaluate equal subplans once. They are separate copies in the co
 Since [look-ups](look-ups.md), that case took 2.2 s on a cold node, and 0.39, 0.07 and 0.14 s after other small writes on a warm one, where the definition took 0.03 s. The maintainers still examined 2 to 4 million rows for five written ones.
 Letting corrections and the definition take turns with fourfold budgets changed nothing in two shapes of `ViewStorageTest`, and was not kept.
 
-**Tests.** `ViewStorageTest.readOfANestedViewOverFewRowsDoesNotRepeatItsReadsAtEachLevel`, and an expected failure in `KnownViewIssuesTest`.
+## Equal parts are stored once
+
+That view had 68 fragments, of which 13 were distinct, because full joins and correlated subqueries copy their inputs. `FragmentPlanner` now gives equal parts one fragment. Existing views keep theirs.
+The figures cover six small writes, a read and 3 s of maintenance, on one node and busy cores, three times from a cold start:
+
+| | Thousands of worker reads | Millions of rows | The read, s |
+|---|---|---|---|
+| Before | 40, 39, 39 | 3.0, 2.8, 2.8 | 2.5, 0.2, 0.7 |
+| Failed: the definition may read 64 times the rows | 36, 48, 39 | 2.5, 3.1, 2.8 | 0.9, 1.4, 1.1 |
+| Failed: `CachingSource` is 64 times as large | 27, 31, 31 | 1.9, 2.2, 2.6 | 2.1, 2.0, 1.1 |
+| Failed: both, and the definition uses that cache | 32, 30, 27 | 2.6, 2.5, 2.0 | 2.2, 1.0, 0.6 |
+| **Shared fragments** | 26, 20, 20 | 2.8, 2.3, 2.3 | 1.7, 0.4, 0.4 |
+
+The definition took 0.4 to 0.6 s on the cold node. The rows are still about 90 scans of the large table. Each scan of a fragment is still compiled and corrected by itself.
+
+**Tests.** `ViewStorageTest.readOfANestedViewOverFewRowsDoesNotRepeatItsReadsAtEachLevel` and `equalPartsOfAViewShareOneFragment`. The expected failure in `KnownViewIssuesTest` counts the rows.

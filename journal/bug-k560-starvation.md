@@ -45,6 +45,21 @@ The history checker with kills and pauses, for 100 s, with three nodes on three 
 
 **Tests.** `LockFairnessSimulationTest`, `CommitScenarioTest.slowWriteCommitsBesideContinuousDdl` and `SequencerTest.ddlThatHasWaitedYieldsOnlyToOlderHoldersOfTheCatalog`.
 
+## Slow writes of the same rows
+
+Sweeps of 12,000 rows took 5 to 11 s there for their first evaluation, and up to twice that to catch up on a competing sweep, although [such writes wait for each other](overlapping-writes.md).
+
+**Causes.** Only a chunk or a commit request renewed the claim of a stage, which ends after 3 s. A slow scan fills no chunk in that time. A waiter also gave up after 10 s.
+
+**Fix.** A write whose scan advances renews its claim each second, unless it has sent a chunk. A waiter with the same plan and parameters waits for up to 2 minutes, because it could not end sooner beside the other.
+
+**Failed attempt.** With only the longer wait, the test still failed, which revealed the first cause.
+
+**Cost.** One round trip each second for such a slow write.
+
+**Test.** `CommitScenarioTest.slowExecutionsOfOneLargeUpdateStageTheirRowsOnce`.
+
 ## Open
 
-Sweeps of 12,000 rows took 5 to 11 s there for their first evaluation, and up to twice that to catch up on a competing sweep. Recovery after a power loss was not worked on. Neither has a test, because both need minutes of saturation.
+Different statements still stop waiting after 10 s, and stage their common rows twice: `slowUpdatesOfTheSameRowsStageThemOnce` is expected to fail. Their first rows do not tell whether the waiter is far smaller,
+and for such a one a longer wait would be a lock. Recovery after a power loss on saturated cores was not worked on, and has no test.

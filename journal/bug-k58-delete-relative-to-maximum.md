@@ -101,3 +101,24 @@ Each insertion changes every row of the sweep, and a reader may see it before th
 | Each later read and merge, from a placeholder in the staged rows | Nobody | Not built. It is the only fix without a lock. It needs a new kind of layer, which history, checkpoints, backups and the change feed must all resolve. It cannot work if the column has an index, a constraint or a view |
 
 Until then, read the value first and pass it as a parameter.
+
+## Fifth fix: rows that do not use the value
+
+We ran 23 writes of 200,000 rows that join a maximum, beside an insertion every 10 ms, on one node with a timeout of 8 s. Comparisons above further joins, `date_trunc` of the value, upserts and MERGE all committed in 1 to 3.5 s.
+Five timed out. In four of them, few rows or none depend on the value:
+
+| Form | The rows that a catch-up now joins | Seconds |
+|---|---|---|
+| `coalesce(seen, max)` | Those whose earlier operands are NULL | 0.8 |
+| `CASE WHEN id % 10000 = 0 THEN max ELSE at END` | Those for which the leading conditions select a branch with the value | 0.7 |
+| `least(seen, max)`, and `greatest` | Those beyond the lesser version, and those with NULL | 1.3 |
+| `extract(epoch FROM max - at) > 3600` | Those between the two cutoffs | 0.9 |
+
+`JoinThresholds` treats each as a threshold, so no lease is involved. These have their own four operands, because they would otherwise displace a comparison that had one before.
+
+**Cost.** If nearly all rows select the branch, the first catch-up sorts them in vain.
+
+**Tests.** Eleven new plans of `JoinCatchUpCostTest` fail without it. `DataflowPropertyTest.joinsWithChangingBranchesEqualRecomputation` compares the results.
+
+**The fifth form remains:** every row stores the value. Keeping it symbolic until the commit moves the work of a whole UPDATE to the apply threads. Even with a constant, 2.5 million rows with two indexes take 2 s on 32 cores,
+and no read of those workers could advance meanwhile. We did not build it. CREATE TABLE AS takes no lease, because DDL must delay no write.

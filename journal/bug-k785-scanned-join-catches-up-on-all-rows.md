@@ -1,6 +1,6 @@
 # K785: a join that a table scan drives caught up on every change of the joined table
 
-**Status:** partly fixed. It is the rest of [K550](bug-k550-batch-catches-up-on-unrelated-rows.md).
+**Status:** fixed. It is the rest of [K550](bug-k550-batch-catches-up-on-unrelated-rows.md).
 
 **Found by** the developer who fixed that bug, a model, by reading the code. 
 
@@ -13,7 +13,11 @@
 - A query that starts from keys is loaded again at its old timestamp, instead of being resumed.
 - The first attempt of a parallel join now also ends after many scanned rows. One that yields few rows, such as an anti join, had stayed on one thread.
 
-**Still open, with another cause.** The test of this bug, an `UPDATE ... FROM staging` of 20,000 of 60,000 rows, still catches up on all 5,000 unrelated insertions. It never reached `ParallelJoinNode`: by the tables' sizes, the planner scans the target and loads the staging table, so the whole target is in the read set. With 10,000 rows it looks the keys up, and catches up on none, as it did before this fix. A plain EXPLAIN shows the look-up in both cases; only EXPLAIN ANALYZE shows the plan that runs. The cost model of a write should charge a scan for its catch-ups too, which was not tried. The expected failure is `KnownCatchUpIssuesTest.joinOfAScannedTableCatchesUpOnlyOnItsKeys`.
+**A second cause, in the planner.** An `UPDATE ... FROM staging` of 20,000 of 60,000 rows still caught up on all 5,000 unrelated insertions, because its plan scanned the target and loaded the staging table.
+Estimates are rounded to powers of 4, and the look-ups of a join cost at most a scan of their table. Both orders therefore often had the same cost, and the smaller or the first table won.
+
+`CostModel` now charges a write 1 more for each row that a full scan selects, and 32 more if the table is its target. The charge belongs to the scan and not to the join order, so it also applies
+where the target would be loaded whole for lack of an index. A factor of 16 still scanned the target of a staging table with a primary key and four times its rows. A target is now scanned only if it is far smaller than an indexed table that it joins.
 
 **Rejected.** Narrowing the resumed scans by whatever was read of their tables is unsafe. A view advances from changes of tables that its load never read, and a look-up can join in another order than the resumed plan, which then misses two rows that arrive together. Keying the trackers by scan misses the scans that only a snapshot uses.
 
@@ -21,4 +25,4 @@ A resumed inner join must not cache its left rows by threshold: a look-up also r
 
 **Cost.** Each tracked key is encoded twice. A scan that joins a table of 2,000 to 260,000 distinct keys looks up the first million of its rows, where it used to read that table once.
 
-**Tests.** On one node, an `INSERT ... SELECT` of 20,000 joined rows caught up on 5,000 unrelated insertions before, and on none after. `CatchUpWorkTest` counts the work, and `DataflowPropertyTest` compares with an evaluation from scratch, with limits of 0 to 3 keys. The planted bugs are `keys-*.patch`.
+**Tests.** On one node, an `INSERT ... SELECT` of 20,000 joined rows caught up on 5,000 unrelated insertions before, and on none after. `StagingJoinTest` and `StatisticsTest.writeLooksItsTargetUpUnlessTheJoinedTableIsFarLarger` fail without the charge. `CatchUpWorkTest` counts the work, and `DataflowPropertyTest` compares with an evaluation from scratch, with limits of 0 to 3 keys. The planted bugs are `keys-*.patch`.

@@ -67,8 +67,7 @@ On separate machines, 400,000 upserted rows/s were sustained before the early at
 1. **Past 2^20 keys** a statement counts as a range again, and catches up on all changes within it. A filter of fixed size would shorten its reads of changes, but its false matches would fail every attempt. Hashes for each partition, which workers check, would remove the limit. Nothing was built.
 2. **A right input without an index, a view, or an aggregate over a join** still resumes on all rows past the join's limit.
 3. **A staged commit has no hashes** for computed keys, for other prefixes of an index, or for rows that workers evaluate, unless they were read by primary key. Readers by such keys get a mismatch and one cheap catch-up. Workers could return the hashes with each page.
-4. **A write whose plan scans its target,** because its staging table is not much smaller, catches up on all changes of it ([K785](bug-k785-scanned-join-catches-up-on-all-rows.md)).
-5. **A query with a join that a scan drives,** in a transaction that writes, tracks all rows of the joined table once one of its rows has changed.
+4. **A query with a join that a scan drives,** in a transaction that writes, tracks all rows of the joined table once one of its rows has changed.
 
 In the order in which it should be done:
 
