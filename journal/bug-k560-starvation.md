@@ -51,15 +51,15 @@ Sweeps of 12,000 rows took 5 to 11 s there for their first evaluation, and up to
 
 **Causes.** Only a chunk or a commit request renewed the claim of a stage, which ends after 3 s. A slow scan fills no chunk in that time. A waiter also gave up after 10 s.
 
-**Fix.** A write whose scan advances renews its claim each second, unless it has sent a chunk. A waiter with the same plan and parameters waits for up to 2 minutes, because it could not end sooner beside the other.
+**Fix.** A write whose scan advances renews its claim each second. A waiter with the same plan and parameters waits for up to 2 minutes, because it could not end sooner beside the other.
 
 **Failed attempt.** With only the longer wait, the test still failed, which revealed the first cause.
 
-**Cost.** One round trip each second for such a slow write.
+**Cost.** One small request each second for a large write.
 
-**Test.** `CommitScenarioTest.slowExecutionsOfOneLargeUpdateStageTheirRowsOnce`.
+**Test.** `SlowSweepTest.executionsOfOneUpdateStageTheirRowsOnce`.
 
 ## Open
 
-Different statements still stop waiting after 10 s, and stage their common rows twice: `slowUpdatesOfTheSameRowsStageThemOnce` is expected to fail. Their first rows do not tell whether the waiter is far smaller,
+Different statements still stop waiting after 10 s, and stage their common rows twice: `SlowSweepTest.differentUpdatesOfTheSameRowsStageThemOnce` is expected to fail. Their first rows do not tell whether the waiter is far smaller,
 and for such a one a longer wait would be a lock. Recovery after a power loss on saturated cores was not worked on, and has no test.

@@ -1,6 +1,8 @@
 package dev.tidemark.gateway.stage;
 
 import dev.tidemark.commit.change.ExecutablePlan;
+import dev.tidemark.commit.change.LiveStatement;
+import dev.tidemark.commit.change.LiveTransaction;
 import dev.tidemark.commit.change.TableUpdate;
 import dev.tidemark.commit.change.WriteFootprint;
 import dev.tidemark.commit.protocol.ReservationId;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Finds out from the first updates of a large write whether older ones are changing the same rows, or have done so since its timestamp. Each of their commits would
@@ -32,6 +35,9 @@ public final class OverlapCheck {
 
     /** The same for an older execution of the same statement. Beside it, this one would not end sooner, and would stage all rows twice. */
     private static final long MAX_SAME_STATEMENT_WAIT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    /** A third of the time after which the sequencer ends the claim of an idle stage. */
+    private static final long CLAIM_RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final StageClient stages;
     private final ExecutablePlan plan;
@@ -56,10 +62,12 @@ public final class OverlapCheck {
         }
     }
 
-    public OverlapCheck(StageClient stages, ExecutablePlan plan, StatementContext context) {
+    /** Checks the only statement of {@code transaction}. */
+    public OverlapCheck(StageClient stages, LiveTransaction transaction) {
+        LiveStatement statement = transaction.getStatements().getFirst();
         this.stages = stages;
-        this.plan = plan;
-        this.context = context;
+        plan = Objects.requireNonNull(statement.getPlan());
+        context = statement.getContext();
         tableId = Objects.requireNonNull(plan.getTargetTable()).id();
     }
 
@@ -131,6 +139,21 @@ public final class OverlapCheck {
             }
             progressNanos = platform.getNanos();
         }
+    }
+
+    /** Returns what a statement runs whenever its scan advances, because a slow one may fill no chunk before the claim of {@code stageId} expires. */
+    public static Runnable createClaimRenewer(StageClient stages, long stageId) {
+        Platform platform = stages.cluster().platform();
+        AtomicLong renewalNanos = new AtomicLong(platform.getNanos());
+        // No stage has the id 0, so the request only renews the claim.
+        SequencerRequest request =
+                new SequencerRequest.AwaitReservation(new ReservationId(ReservationId.Kind.CLAIM, 0), stageId);
+        return () -> {
+            if (platform.getNanos() - renewalNanos.get() >= CLAIM_RENEWAL_NANOS) {
+                renewalNanos.set(platform.getNanos());
+                var _ = stages.cluster().sequencer().startCall(request);
+            }
+        };
     }
 
     /** A new leader knows no claims, so a lost answer counts as none. */

@@ -23,7 +23,6 @@ import dev.tidemark.commit.format.RowRange;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.protocol.CommitRequest;
 import dev.tidemark.commit.protocol.RangeCount;
-import dev.tidemark.commit.protocol.ReservationId;
 import dev.tidemark.commit.protocol.SequencerRequest;
 import dev.tidemark.commit.protocol.SequencerResponse;
 import dev.tidemark.commit.protocol.WorkerProtocol;
@@ -63,8 +62,6 @@ import org.jspecify.annotations.Nullable;
  * waits, and a chunk stays queued until the log has it, so an exception loses nothing. Not thread-safe.
  */
 public final class Stage {
-    /** A third of the time after which the sequencer ends the claim of an idle stage. */
-    private static final long CLAIM_RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The chunks in flight suffice for this rate at the log's latency, within the next two bounds. */
     private static final long TARGET_BYTES_PER_SECOND = 500_000_000;
@@ -135,7 +132,6 @@ public final class Stage {
     private long validatedTimestamp;
     private long unpreparedBytes;
     private long nextSendNanos;
-    private long lastRequestNanos;
     private boolean inSecondPart;
     private boolean isPrepared;
     private int byteWeight = 1;
@@ -163,19 +159,9 @@ public final class Stage {
         sequencer = cluster.sequencer();
         this.cancellation = cancellation;
         nextSendNanos = cluster.platform().getNanos();
-        lastRequestNanos = nextSendNanos;
         partitionCount = cluster.snapshots().getSnapshot().topology().getPartitionCount();
         chunkBytes = stages.limits().chunkBytes();
         buffers = new ChunkBuffers(partitionCount, chunkBytes);
-    }
-
-    /** Keeps the claim of its rows from expiring while a slow scan fills no chunk. It blocks for a round trip once in a while. */
-    public void renewClaim() {
-        if (cluster.platform().getNanos() - lastRequestNanos >= CLAIM_RENEWAL_NANOS) {
-            // No stage has the id 0, so the call only renews this one.
-            sequencer.awaitReservation(new ReservationId(ReservationId.Kind.CLAIM, 0), id, cancellation.get());
-            lastRequestNanos = cluster.platform().getNanos();
-        }
     }
 
     public long getId() {
@@ -566,7 +552,6 @@ public final class Stage {
                 byteCount,
                 cluster.platform().getNanos()));
         chunkCount = request.sequence() + 1;
-        lastRequestNanos = cluster.platform().getNanos();
         unpreparedBytes += byteCount;
         pendingBytes += byteCount;
     }

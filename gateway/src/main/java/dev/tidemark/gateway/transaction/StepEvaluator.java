@@ -94,7 +94,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     private volatile @Nullable Stage stage;
     private boolean stageCommitted;
     private boolean checksOverlap;
-    private boolean hasClaim;
+    private Runnable claimRenewer = () -> {};
 
     /** Present while it holds the first updates back from a stage that is not open yet. */
     private @Nullable OverlapCheck overlapCheck;
@@ -134,9 +134,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         while (!queuedUpdates.isEmpty()) {
             current.add(queuedUpdates.remove(), liveTransaction.getCatalog());
         }
-        if (hasClaim) {
-            current.renewClaim();
-        }
+        claimRenewer.run();
         return current;
     }
 
@@ -156,7 +154,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     /** Takes over the stage of an earlier evaluation, waits for the writes that it overlaps, and moves past them. It must have no statements. */
     void awaitOlderWrites(OverlapCheck.OverlapException overlap) {
         adoptStage(overlap.getStageId());
-        hasClaim = true;
+        claimRenewer = OverlapCheck.createClaimRenewer(stages, overlap.getStageId());
         state.setPhase(Progress.Phase.CATCHING_UP);
         OverlapCheck.awaitOlderWrites(stages, overlap, getCancellation());
         moveTo(state.refreshSnapshot());
@@ -457,7 +455,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
 
     /** Holds the updates back until there are enough to claim the statement's rows. */
     private void checkOverlap() {
-        OverlapCheck check = overlapCheck != null ? overlapCheck : createOverlapCheck();
+        OverlapCheck check = overlapCheck != null ? overlapCheck : new OverlapCheck(stages, liveTransaction);
         overlapCheck = check;
         if (queuedUpdates.stream().skip(check.getUpdateCount()).anyMatch(check::addUpdate)) {
             claimRows(check);
@@ -467,7 +465,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
 
     private void claimRows(OverlapCheck check) {
         Stage opened = openStageWithoutUpdates();
-        hasClaim = true;
+        claimRenewer = OverlapCheck.createClaimRenewer(stages, opened.getId());
         try {
             check.claimRows(
                     opened.getId(),
@@ -481,15 +479,10 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
         }
     }
 
-    private OverlapCheck createOverlapCheck() {
-        LiveStatement statement = liveTransaction.getStatements().getFirst();
-        return new OverlapCheck(stages, Objects.requireNonNull(statement.getPlan()), statement.getContext());
-    }
-
     @Override
     public @Nullable Long stageRange(TableDefinition table, RowRange range, long timestamp, List<Row> firstRows) {
         if (checksOverlap && stage == null) {
-            OverlapCheck check = createOverlapCheck();
+            OverlapCheck check = new OverlapCheck(stages, liveTransaction);
             check.addRetractions(table, firstRows);
             claimRows(check);
         }

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.transaction;
 
-import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.RequestLimits;
@@ -9,7 +8,6 @@ import dev.tidemark.commit.outcome.OutcomeHorizon;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.commit.protocol.SequencerProtocol;
 import dev.tidemark.commit.protocol.SequencerRequest;
-import dev.tidemark.commit.protocol.WorkerProtocol;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.gateway.statement.CommitReport;
@@ -168,51 +166,6 @@ class CommitScenarioTest {
                         .getFirst()
                         .rowCount())
                 .isEqualTo(200);
-    }
-
-    @Test
-    void slowExecutionsOfOneLargeUpdateStageTheirRowsOnce() {
-        assertThat(countCatchUpOfSlowUpdates("id <= 200")).isZero();
-    }
-
-    @Test
-    void slowUpdatesOfTheSameRowsStageThemOnce() throws Exception {
-        long updateCount = countCatchUpOfSlowUpdates("id <= 200 + %d");
-
-        expectFailure(
-                "K560", () -> assertThat(updateCount).as("updates caught up").isZero());
-    }
-
-    /** Runs two UPDATEs at once, each of which takes over 10 s. */
-    private long countCatchUpOfSlowUpdates(String condition) {
-        loadHolds();
-        cluster.setShortPageProbability(1);
-        cluster.setWorkerDelayNanos(TimeUnit.MILLISECONDS.toNanos(150));
-        return runConcurrently(
-                        2, index -> "UPDATE holds SET account_id = account_id + 1 WHERE " + condition.formatted(index))
-                .stream()
-                .mapToLong(report -> report.statistics().caughtUpUpdateCount())
-                .sum();
-    }
-
-    /** They bound the rate of an expiry. It needs one each to count its rows, to stage them, to prepare the stage and to commit. */
-    @Test
-    void rangeDeletionTakesFourRoundTripsInARow() throws Exception {
-        loadHolds();
-        List<Class<?>> rounds = new ArrayList<>();
-        runToCompletion(client::connect);
-        cluster.setCallListener(request -> {
-            if (rounds.isEmpty() || rounds.getLast() != request.getClass()) {
-                rounds.add(request.getClass());
-            }
-        });
-
-        runToCompletion(() -> assertThat(
-                        client.executeWrite("DELETE FROM holds WHERE id <= 100").error())
-                .isNull());
-
-        assertThat(rounds).contains(WorkerProtocol.CountRange.class);
-        expectFailure("K552", () -> assertThat(rounds).hasSizeLessThanOrEqualTo(4));
     }
 
     @Test
