@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the small results of the reads of one computation of a view's change. That computation has no state, so each level of a
  * nested view repeats the reads of the levels below it. It is as thread-safe as its source.
  */
-public final class CachingSource implements DataSource {
+public final class CachingSource extends ForwardingSource {
     /** A computation with no more reads than this pays nothing for the cache. */
     private static final int UNCACHED_READ_COUNT = 8;
 
@@ -25,7 +25,6 @@ public final class CachingSource implements DataSource {
 
     private record Request(ReadSpec spec, @Nullable Long afterTimestamp, long timestamp) {}
 
-    private final DataSource source;
     private final MemoryContext memory;
     private final Map<Request, CompletableFuture<List<Update>>> results = new ConcurrentHashMap<>();
     private final AtomicLong readCount = new AtomicLong();
@@ -33,20 +32,19 @@ public final class CachingSource implements DataSource {
 
     /** The results count in {@code memory} until the caller closes it. Until then, no row of {@code source} may change at a timestamp that was read. */
     public CachingSource(DataSource source, MemoryContext memory) {
-        this.source = source;
+        super(source);
         this.memory = memory;
     }
 
     @Override
     public UpdateCursor read(ReadSpec spec, long timestamp) {
-        return readCached(new Request(spec, null, timestamp), () -> source.read(spec, timestamp));
+        return readCached(new Request(spec, null, timestamp), () -> super.read(spec, timestamp));
     }
 
     @Override
     public UpdateCursor readChanges(ReadSpec spec, long afterTimestamp, long timestamp) {
         return readCached(
-                new Request(spec, afterTimestamp, timestamp),
-                () -> source.readChanges(spec, afterTimestamp, timestamp));
+                new Request(spec, afterTimestamp, timestamp), () -> super.readChanges(spec, afterTimestamp, timestamp));
     }
 
     private UpdateCursor readCached(Request request, Supplier<UpdateCursor> opener) {
@@ -80,30 +78,5 @@ public final class CachingSource implements DataSource {
         boolean hasRoom = offeredBytes.addAndGet(byteCount) <= MAX_TOTAL_BYTES && memory.hasCapacityFor(byteCount);
         memory.addBytes(hasRoom ? byteCount : 0);
         return hasRoom;
-    }
-
-    @Override
-    public UpdateCursor read(ReadSpec spec, long timestamp, ReadShortcut shortcut) {
-        return source.read(spec, timestamp, shortcut);
-    }
-
-    @Override
-    public List<Update> readPacked(ReadSpec spec, ReadSpec.Columns columns, long timestamp) {
-        return source.readPacked(spec, columns, timestamp);
-    }
-
-    @Override
-    public @Nullable CorrectedCopy findSharedCopy(int copyId, long timestamp, CorrectedCopy.Corrector corrector) {
-        return source.findSharedCopy(copyId, timestamp, corrector);
-    }
-
-    @Override
-    public boolean servesCommittedHistory() {
-        return source.servesCommittedHistory();
-    }
-
-    @Override
-    public boolean isThreadSafe() {
-        return source.isThreadSafe();
     }
 }

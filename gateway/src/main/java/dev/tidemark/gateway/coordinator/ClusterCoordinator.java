@@ -186,7 +186,8 @@ public final class ClusterCoordinator implements Coordinator, AutoCloseable {
                         },
                         null,
                         planned.session(),
-                        null))) {
+                        null,
+                        _ -> List.of()))) {
             state.setCancellation(cancellation);
             observer.accept(new DirectExecution(state));
             return CatalogCommit.commitChange(state, planned);

@@ -30,32 +30,12 @@ public record TransactionOptions(
         @Nullable LockingSession session,
         @Nullable SessionSequences sequences,
         Function<TransactionId, List<AnsweredQuery>> answeredQueries) {
-    /** Creates the options of a transaction whose outcome lists no queries. */
-    public TransactionOptions(
-            @Nullable Long asOfTimestamp,
-            @Nullable Integer replicaIndex,
-            long lastCommitTimestamp,
-            SystemRelationReader systemRelations,
-            @Nullable Consumer<Runnable> leaseWaitRunner,
-            @Nullable LockingSession session,
-            @Nullable SessionSequences sequences) {
-        this(
-                asOfTimestamp,
-                replicaIndex,
-                lastCommitTimestamp,
-                systemRelations,
-                leaseWaitRunner,
-                session,
-                sequences,
-                _ -> List.of());
-    }
-
     /** Creates the options of a transaction that belongs to no session. */
     public TransactionOptions(
             @Nullable Long asOfTimestamp,
             @Nullable Integer replicaIndex,
             long lastCommitTimestamp,
             SystemRelationReader systemRelations) {
-        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, systemRelations, null, null, null);
+        this(asOfTimestamp, replicaIndex, lastCommitTimestamp, systemRelations, null, null, null, _ -> List.of());
     }
 }

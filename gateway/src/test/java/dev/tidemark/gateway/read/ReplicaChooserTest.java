@@ -3,7 +3,6 @@ package dev.tidemark.gateway.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.format.Topology;
-import dev.tidemark.core.Cancellation;
 import dev.tidemark.gateway.cluster.Platform;
 import dev.tidemark.transport.NodeAddress;
 import java.util.HashMap;
@@ -11,9 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -57,13 +54,13 @@ class ReplicaChooserTest {
 
     @Test
     void aSilentReplicaIsOnlyProbedUntilItAnswersInTime() {
-        AtomicLong nowNanos = new AtomicLong();
-        ReplicaChooser chooser = new ReplicaChooser(8, createPlatform(nowNanos));
+        ManualClock clock = new ManualClock();
+        ReplicaChooser chooser = new ReplicaChooser(8, clock);
         long hedgeDelayNanos = TimeUnit.MILLISECONDS.toNanos(400);
         chooser.markSuspect(8);
         assertThat(chooser.claimProbe(8)).isFalse();
 
-        nowNanos.set(100 * ReplicaChooser.PROBE_INTERVAL_NANOS);
+        clock.nowNanos = 100 * ReplicaChooser.PROBE_INTERVAL_NANOS;
         assertThat(List.of(chooser.claimProbe(8), chooser.claimProbe(8), chooser.claimProbe(7)))
                 .containsExactly(true, false, false);
         chooser.recordAnswer(8, hedgeDelayNanos, hedgeDelayNanos);
@@ -88,35 +85,6 @@ class ReplicaChooserTest {
             chooser.recordLatency(latencyNanos);
         }
         assertThat(hedgeCount).isBetween(latencies.length / 50, latencies.length / 25);
-    }
-
-    private static Platform createPlatform(AtomicLong nowNanos) {
-        return new Platform() {
-            @Override
-            public void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
-                cancellation.await(future);
-            }
-
-            @Override
-            public long getNanos() {
-                return nowNanos.get();
-            }
-
-            @Override
-            public void sleep(long nanos, Cancellation cancellation) {
-                nowNanos.addAndGet(nanos);
-            }
-
-            @Override
-            public long generateRandom() {
-                return 0;
-            }
-
-            @Override
-            public void runInBackground(Runnable task) {
-                task.run();
-            }
-        };
     }
 
     private static Set<Integer> collectChoices(int nodeId, Topology topology, Set<Integer> excludedNodeIds) {

@@ -49,7 +49,7 @@ final class SimulatedClient {
             new WriteOptions(WriteOptions.Mode.SPLIT_BLOCK, null, List.of(), false, false);
     private static final Planner PLANNER = new Planner(List.of(), UnaryOperator.identity());
     private static final TransactionOptions OPTIONS =
-            new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, null, null);
+            new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, null, null, _ -> List.of());
 
     /** The simulations without views have the same tables, so they share plans. */
     static final Map<String, ExecutablePlan> PLANS = new ConcurrentHashMap<>();
@@ -162,8 +162,8 @@ final class SimulatedClient {
     /** Commits {@code sql}, a write without parameters, under the advisory locks of {@code session}. */
     CommitReport executeUnderLocks(String sql, LockingSession session) {
         TransactionId id = createId(true);
-        try (Transaction transaction = coordinator.beginTransaction(
-                new TransactionOptions(null, null, 0, (_, _) -> List.of(), Runnable::run, session, null))) {
+        try (Transaction transaction = coordinator.beginTransaction(new TransactionOptions(
+                null, null, 0, (_, _) -> List.of(), Runnable::run, session, null, _ -> List.of()))) {
             return PipelineStep.commitSteps(
                     transaction, List.of(new PipelineStep(createStatement(sql), id, true)), id, new Cancellation());
         }

@@ -82,12 +82,7 @@ class ConstraintValidationTest extends SingleNodeFixture {
 
     @Test
     void validationInATransactionSeesItsEarlierWrites() throws Exception {
-        executeAll(
-                connection,
-                "BEGIN",
-                "ALTER TABLE mounts DROP CONSTRAINT mounted",
-                "INSERT INTO mounts VALUES (0)",
-                ADDITION);
+        beginInsertionOfOrphan();
 
         assertThat(executeForOutcome(connection, VALIDATION)).startsWith("23503");
     }
@@ -133,12 +128,7 @@ class ConstraintValidationTest extends SingleNodeFixture {
     void validationFindsAnOrphanFromWhileItsKeyWasDropped() throws Exception {
         Connection validator = openConnections(1).getFirst();
         executeAll(connection, "INSERT INTO mounts SELECT id FROM probes, generate_series(1, 4)");
-        executeAll(
-                connection,
-                "BEGIN",
-                "ALTER TABLE mounts DROP CONSTRAINT mounted",
-                "INSERT INTO mounts VALUES (0)",
-                ADDITION);
+        beginInsertionOfOrphan();
         double scannedRowCount = sumCounter(cluster, SCAN_COUNTER);
         CompletableFuture<String> validation = CompletableFuture.supplyAsync(
                 () -> executeForOutcome(validator, VALIDATION), Thread::startVirtualThread);
@@ -154,5 +144,15 @@ class ConstraintValidationTest extends SingleNodeFixture {
         assertThat(readLong(connection, VALIDATED_COUNT)).isEqualTo(commitOutcome.equals(SUCCESS) ? 0 : 1);
         assertThat(executeForOutcome(connection, VALIDATION))
                 .startsWith(commitOutcome.equals(SUCCESS) ? "23503" : SUCCESS);
+    }
+
+    /** Drops the key, inserts an orphan and adds the key again, in a transaction that stays open. */
+    private void beginInsertionOfOrphan() throws Exception {
+        executeAll(
+                connection,
+                "BEGIN",
+                "ALTER TABLE mounts DROP CONSTRAINT mounted",
+                "INSERT INTO mounts VALUES (0)",
+                ADDITION);
     }
 }
