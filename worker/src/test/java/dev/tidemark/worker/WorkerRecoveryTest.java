@@ -204,12 +204,7 @@ class WorkerRecoveryTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void newWorkerCopiesTheCheckpointThatAStoppedLogReplicaNeeds(boolean isCopiedBeforeDrop) throws IOException {
-        long survivingTimestamp = log.appendEntry(createCatalogChangeAtLatestVersion(ITEMS));
-        checkpointAndTruncate();
-        reportLogTimestamp(9, survivingTimestamp);
-        Path source = directory.resolve("1");
-        waitUntil(() -> Files.exists(source.resolve("partition-0/retained-9"))
-                && Files.exists(source.resolve("partition-1/retained-9")));
+        long survivingTimestamp = retainCheckpointForLogReplica();
         Runnable drop = () -> {
             log.appendEntry(createCatalogChangeAtLatestVersion());
             log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getNextTimestamp()));
@@ -227,16 +222,54 @@ class WorkerRecoveryTest {
         if (isCopiedBeforeDrop) {
             drop.run();
         }
-        stopWorker(3);
+        assertRollbackRestoresItems(3, survivingTimestamp);
+    }
+
+    /** The first entry after the override is later than the lost ones, and a heartbeat reports it before the worker can read the log. */
+    @Test
+    void reportAfterAnOverrideDoesNotReplaceTheRetainedCheckpoint() throws IOException {
+        long survivingTimestamp = retainCheckpointForLogReplica();
+        log.appendEntry(createCatalogChangeAtLatestVersion());
+        log.appendEntry(ControlRecord.RetentionAdvanced.ofHistory(log.getNextTimestamp()));
+        checkpointAndTruncate();
+        long lostTimestamp = log.appendEntry();
+        waitUntil(() -> workers.get(1).getPartitionStatuses().stream()
+                        .filter(status -> status.appliedTimestamp() == lostTimestamp)
+                        .count()
+                == PARTITION_COUNT);
+
+        reportLogTimestamp(9, log.getNextTimestamp() + 1_000);
+        // The pass of maintenance that adopts this topology also acts on the report.
+        assignPartitions(1, 2);
+        waitUntil(() -> workers.get(1).getPartitionStatuses().stream()
+                .allMatch(status -> status.topologyVersion() == topology.version()));
+
+        assertRollbackRestoresItems(1, survivingTimestamp);
+    }
+
+    /** Makes worker 1 retain a checkpoint for log replica 9, and returns its timestamp. */
+    private long retainCheckpointForLogReplica() {
+        long survivingTimestamp = log.appendEntry(createCatalogChangeAtLatestVersion(ITEMS));
+        checkpointAndTruncate();
+        reportLogTimestamp(9, survivingTimestamp);
+        Path source = directory.resolve("1");
+        waitUntil(() -> Files.exists(source.resolve("partition-0/retained-9"))
+                && Files.exists(source.resolve("partition-1/retained-9")));
+        return survivingTimestamp;
+    }
+
+    /** Stops worker {@code nodeId}, which writes its last checkpoints, and rolls them back to {@code survivingTimestamp}. */
+    private void assertRollbackRestoresItems(int nodeId, long survivingTimestamp) throws IOException {
+        stopWorker(nodeId);
 
         ClusterState surviving =
                 ClusterState.INITIAL.applyRecords(survivingTimestamp, List.of(TestSchema.createCatalogChange(ITEMS)));
         long rowCount = 0;
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            Path copy = directory.resolve("3/partition-" + partition);
+            Path copy = directory.resolve(nodeId + "/partition-" + partition);
             assertThat(CheckpointRollback.tryRollBack(copy, surviving, _ -> true))
                     .isNull();
-            try (BackgroundPools pools = new BackgroundPools(1, 16 << 20, new MemoryPool(16 << 20), getVolume(3));
+            try (BackgroundPools pools = new BackgroundPools(1, 16 << 20, new MemoryPool(16 << 20), getVolume(nodeId));
                     PartitionReplica replica = PartitionReplica.open(partition, copy, pools)) {
                 assertThat(replica.getAppliedTimestamp()).isEqualTo(survivingTimestamp);
                 rowCount += replica.resolveTable(ITEMS_ID).getKeyspace().getLayers().stream()

@@ -79,6 +79,18 @@ class BulkRateLimitTest {
         assertThat(simulateSeconds(3).bulkBytesPerSecond()).isGreaterThan(0.8 * CAPACITY_BYTES_PER_SECOND);
     }
 
+    /** The limit probes above the minimum after 5 s, and in each later cycle. */
+    @Test
+    void bulkWritesGetAtLeastTheirMinimumRateInEverySecond() {
+        extraPointNanos = 100 * MILLISECOND_NANOS;
+        limit.recordCommit(networkNanos);
+        for (int second = 0; second < 30; second++) {
+            assertThat(simulateSeconds(1).bulkBytesPerSecond())
+                    .as("bytes in second %d", second)
+                    .isGreaterThan(0.95 * 8 * BulkRateLimit.MIN_BYTES_PER_SECOND_PER_PROCESSOR);
+        }
+    }
+
     /** Each gateway alone could saturate the server, and their clocks differ by up to 50 ms. */
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 1", "3, 2", "4, 2", "5, 4", "6, 8"})

@@ -2,7 +2,6 @@ package dev.tidemark.log.raft;
 
 import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Stopwatch;
 import dev.tidemark.core.SqlException;
@@ -19,11 +18,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RaftLogTest {
+    private static final int MAX_ATTEMPTS = 10;
     private static final Duration TIMEOUT = Duration.ofMillis(LogCluster.TIMEOUT_MILLIS);
 
     @TempDir
@@ -149,10 +150,18 @@ class RaftLogTest {
         }
     }
 
-    /** The delay separates the successor's vote request from its first entry. */
+    /** A transfer that times out on a busy machine shows nothing, so the test starts again. */
     @Test
     void closingTheLeaderWaitsForTheFirstEntryOfItsSuccessor() {
-        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+        assertThat(IntStream.range(0, MAX_ATTEMPTS)
+                        .anyMatch(attempt -> tryCloseLeader(directory.resolve("attempt" + attempt))))
+                .as("one of %d transfers ends within its timeout", MAX_ATTEMPTS)
+                .isTrue();
+    }
+
+    /** The delay separates the successor's vote request from its first entry. Returns false if the transfer fails or times out. */
+    private static boolean tryCloseLeader(Path clusterDirectory) {
+        try (LogCluster cluster = new LogCluster(clusterDirectory, 3).startAll()) {
             cluster.commitEntries(1, 10);
             LogCluster.Replica oldLeader = cluster.awaitConvergence();
             LogStatus before = oldLeader.log().getStatus();
@@ -162,10 +171,31 @@ class RaftLogTest {
             oldLeader.log().close();
             LogStatus after = oldLeader.log().getStatus();
 
-            assumeTrue(
-                    after.term() > before.term() && stopwatch.elapsed().compareTo(RaftReplica.TRANSFER_TIMEOUT) < 0,
-                    "the transfer has timed out");
+            if (after.term() == before.term() || stopwatch.elapsed().compareTo(RaftReplica.TRANSFER_TIMEOUT) >= 0) {
+                return false;
+            }
             assertThat(after.lastIndex()).isGreaterThan(before.lastIndex());
+            return true;
+        }
+    }
+
+    /** {@link LogCluster#commitEntries} accepts an election, which a busy machine can cause. One that recurs is a bug. */
+    @Test
+    void leaderKeepsItsTermWithoutFaults() throws InterruptedException {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            boolean hasKeptTerm = false;
+            for (int attempt = 0; attempt < MAX_ATTEMPTS && !hasKeptTerm; attempt++) {
+                long term = cluster.awaitConvergence().log().getStatus().term();
+                for (int round = 0; round < 20; round++) {
+                    cluster.commitEntries(10, 1000);
+                    Thread.sleep(RaftNodeOptions.ELECTION_TIMEOUT_MILLIS / 10);
+                }
+                Thread.sleep(4 * RaftNodeOptions.ELECTION_TIMEOUT_MILLIS);
+                hasKeptTerm = cluster.awaitConvergence().log().getStatus().term() == term;
+            }
+            assertThat(hasKeptTerm)
+                    .as("one of %d busy and idle periods has no election", MAX_ATTEMPTS)
+                    .isTrue();
         }
     }
 

@@ -8,6 +8,7 @@ import dev.tidemark.core.codec.Codec;
 import dev.tidemark.sql.parser.LiteralNormalizer;
 import dev.tidemark.sql.plan.StatementPlan;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,12 +48,11 @@ class PlannerRobustnessTest {
 
     private final PlannerFixture fixture = PlannerFixture.createFreight();
 
-    /** Its many statements are bounded in CPU time, which does not grow with the load of the machine. */
+    /** Its many statements are bounded in the time that its thread computes or waits, which does not grow with the load of the machine. */
     @Test
     @Timeout(900)
     void mutatedStatementsArePlannedOrRefused() {
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        long startCpuNanos = threads.getCurrentThreadCpuTime();
+        Duration initialTime = measureThreadTime();
         SplittableRandom random = new SplittableRandom(Long.getLong("sql.firstSeed", 1));
         List<String> vocabulary = SEED_STATEMENTS.stream()
                 .flatMap(text -> Stream.of(text.split(" ")))
@@ -85,8 +85,18 @@ class PlannerRobustnessTest {
         assertThat(countsByOutcome)
                 .containsKeys("no er", "42601", "42703", "42803", "0A000")
                 .doesNotContainKey("XX000");
-        assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - startCpuNanos))
-                .isLessThan(Duration.ofSeconds(60));
+        assertThat(measureThreadTime().minus(initialTime)).isLessThan(Duration.ofSeconds(60));
+    }
+
+    /** Returns the time that this thread has computed, slept or waited for another thread, without its waits for a processor. */
+    private static Duration measureThreadTime() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        if (!threads.isThreadContentionMonitoringEnabled()) {
+            threads.setThreadContentionMonitoringEnabled(true);
+        }
+        ThreadInfo thread = threads.getThreadInfo(Thread.currentThread().threadId());
+        return Duration.ofNanos(threads.getCurrentThreadCpuTime())
+                .plusMillis(thread.getWaitedTime() + thread.getBlockedTime());
     }
 
     static Stream<Named<String>> listOversizedStatements() {

@@ -40,7 +40,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.replication.LogSequenceNumber;
 
 /** Slots and streams on one cluster whose ordinary history lasts a second. */
@@ -79,6 +78,10 @@ class ReplicationProtocolTest {
     @BeforeAll
     void startCluster() throws Exception {
         cluster = TestCluster.start(3, "history-retention-seconds=1", "partitions=3");
+        cluster.runBackupCommand(
+                        "restore",
+                        Path.of("src/test/backups/keyless-tables-0.4.0.backup").toAbsolutePath())
+                .getSuccessfulOutput();
         connection = cluster.connect(1);
     }
 
@@ -223,14 +226,19 @@ class ReplicationProtocolTest {
         }
     }
 
-    /** Adding the key rewrites the published table. */
+    /** Adding the key rewrites the published table. One that a view of release 0.4.0 reads keeps its hidden row ids instead. */
     @ParameterizedTest
-    @ValueSource(ints = {50, 70_000})
-    void changesOfAnAddedPrimaryKeyApplyInOrder(int rowCount) throws Exception {
-        String table = "keyed" + rowCount;
+    @CsvSource({"50, true", "70000, true", "50, false", "70000, false"})
+    void changesOfAnAddedPrimaryKeyApplyInOrder(int rowCount, boolean isRewritten) throws Exception {
+        String table = (isRewritten ? "keyed" : "viewed") + rowCount;
+        if (isRewritten) {
+            executeAll(connection, "CREATE TABLE " + table + " (id int NOT NULL, version int)");
+        } else {
+            assertThatThrownBy(() -> executeAll(connection, "ALTER TABLE " + table + " ALTER id TYPE text"))
+                    .hasMessageContaining("of an earlier release reads it");
+        }
         executeAll(
                 connection,
-                "CREATE TABLE " + table + " (id int NOT NULL, version int)",
                 "CREATE PUBLICATION " + table + " FOR TABLE " + table,
                 "ALTER TABLE " + table + " ADD PRIMARY KEY (id)",
                 "SELECT tidemark.create_slot('keyed', '" + table + "')",

@@ -4,6 +4,7 @@ import static dev.tidemark.systemtests.fixture.Queries.countRows;
 import static dev.tidemark.systemtests.fixture.Queries.executeAll;
 import static dev.tidemark.systemtests.fixture.Queries.listRows;
 import static dev.tidemark.systemtests.fixture.Queries.readLong;
+import static dev.tidemark.systemtests.views.ViewMetrics.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.systemtests.fixture.TestCluster;
@@ -22,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class LargeGroupWriteTest {
     private static final int ROW_COUNT = 100_000;
-    private static final int SENSOR_COUNT = 200;
+    private static final int SENSOR_COUNT = 500;
+    private static final String READ_COUNTER = "tidemark_worker_reads_total";
 
     @AutoClose
     private TestCluster cluster;
@@ -50,21 +52,27 @@ class LargeGroupWriteTest {
                         .formatted(tableName, SENSOR_COUNT, ROW_COUNT));
     }
 
-    /** Each page returns a row for each group, and a busy machine has more pages. */
-    @Test
-    void workersReduceTheGroupedMaximumOfAWrite() throws Exception {
-        executeAll(client, "CREATE TABLE peaks (parity int, peak bigint)");
+    /** Each page returns a row for each group, and a busy machine has more pages. A first read without summaries ends with the page that passes 8,192 rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, SENSOR_COUNT})
+    void workersReduceTheGroupedMaximumOfAWrite(int groupCount) throws Exception {
+        executeAll(client, "CREATE TABLE IF NOT EXISTS peaks (group_id int, peak bigint)");
+        double initialPageCount = sumCounter(cluster, READ_COUNTER);
         String plan = listRows(
                         client,
-                        "EXPLAIN ANALYZE INSERT INTO peaks SELECT sensor_id % 2, max(id) FROM readings GROUP BY 1")
+                        "EXPLAIN ANALYZE INSERT INTO peaks SELECT sensor_id % " + groupCount
+                                + ", max(id) FROM readings GROUP BY 1")
                 .toString();
+        long pageCount = (long) (sumCounter(cluster, READ_COUNTER) - initialPageCount);
         Matcher scan = Pattern.compile("(?i)scan on readings .*?rows=(\\d+)").matcher(plan);
 
         assertThat(scan.find()).as(plan).isTrue();
-        assertThat(Long.parseLong(scan.group(1))).isLessThan(ROW_COUNT / 4);
+        assertThat(Long.parseLong(scan.group(1)))
+                .as("rows that the workers returned in %d pages", pageCount)
+                .isLessThan(ROW_COUNT / 4 + groupCount * pageCount);
     }
 
-    /** Each partition has 3 MB. */
+    /** Each partition has 1.3 MB. */
     @Test
     void smallWindowPartitionsSpill() throws Exception {
         assertThat(readLong(client, """

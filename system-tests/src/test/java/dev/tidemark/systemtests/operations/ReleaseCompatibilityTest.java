@@ -17,6 +17,9 @@ import dev.tidemark.systemtests.fixture.CommandResult;
 import dev.tidemark.systemtests.fixture.TestCluster;
 import dev.tidemark.worker.partition.Manifest;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -31,6 +34,8 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,8 +51,24 @@ class ReleaseCompatibilityTest {
     /** Beside the fixed RPC port of {@link ReleaseArchive}, for a client that connects while the node starts. */
     private static final int SQL_PORT = 9870;
 
+    /** The process that has bound this port may use the fixed ones, so the tests of several checkouts take turns. */
+    private static final int RESERVATION_PORT = 9873;
+
+    @AutoClose
+    private static ServerSocket reservation;
+
     @TempDir
     Path directory;
+
+    @BeforeAll
+    static void reserveFixedPorts() {
+        reservation = await("port " + RESERVATION_PORT + " is unused")
+                .atMost(Duration.ofMinutes(20))
+                .ignoreException(BindException.class)
+                .until(
+                        () -> new ServerSocket(RESERVATION_PORT, 1, InetAddress.getLoopbackAddress()),
+                        ServerSocket::isBound);
+    }
 
     @ParameterizedTest
     @MethodSource("listArchives")

@@ -2,6 +2,7 @@ package dev.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.systemtests.fixture.Queries;
 import dev.tidemark.systemtests.fixture.ThreeNodeFixture;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -102,6 +104,28 @@ class RandomPlanTest extends ThreeNodeFixture {
                 }
                 assertThat(outcomes).as(query).singleElement().matches(outcome -> outcome.sqlState() == null);
             }
+        }
+    }
+
+    @Test
+    void transactionAgreesWithPostgresWhenEstimatesAndTheCatalogChange() throws SQLException {
+        AccessPathGenerator generator = new AccessPathGenerator(1);
+        try (DatabasePair pair = createDatabases(generator, 1);
+                Connection other = DriverManager.getConnection(cluster.getJdbcUrl())) {
+            Queries.executeAll(pair.getTidemark(), "BEGIN");
+            for (int step = 0; step < STEP_COUNT / 4; step++) {
+                int estimateSeed = generator.drawEstimateSeed();
+                pair.setEstimateSeed(estimateSeed);
+                String text = step % 3 == 0 ? generator.generateWrite() : generator.generateQuery();
+                StatementOutcome outcome = StatementOutcome.execute(pair.getTidemark(), text, false);
+                compareOutcome(pair, new Execution(0, false, text, estimateSeed, outcome));
+            }
+            pair.setEstimateSeed(generator.drawEstimateSeed());
+            Queries.executeAll(other, "CREATE TABLE unrelated (id int)", "ANALYZE");
+
+            Queries.executeAll(pair.getTidemark(), "COMMIT");
+
+            compareTables(pair);
         }
     }
 
