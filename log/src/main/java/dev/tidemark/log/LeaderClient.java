@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * a call's timeout, even if the old leader is paused. An idle client sends nothing and needs no closing.
  *
  * <p>If the leader answers a probe through a follower but not one that is sent directly at the same time, calls go through that
- * follower, until a direct probe is answered again.
+ * follower, until a direct probe is answered again. A {@link LeaderPathMonitor} can ask for that route too.
  */
 public final class LeaderClient implements QuorumReader.LeaderAccess {
     private static final long TICK_MILLIS = 10;
@@ -59,6 +59,9 @@ public final class LeaderClient implements QuorumReader.LeaderAccess {
 
     /** The follower through which calls reach {@link #lastLeader}, or null if they go directly. */
     private volatile @Nullable NodeAddress relay;
+
+    /** A leader that answers direct probes, but no large calls. */
+    private volatile @Nullable NodeAddress lossyLeader;
 
     /** The leader that each replica named in its last answer to a probe, unless a probe has failed since. */
     private final Map<NodeAddress, NodeAddress> followedLeaders = new HashMap<>();
@@ -134,6 +137,11 @@ public final class LeaderClient implements QuorumReader.LeaderAccess {
                 leader = null;
             }
         }
+    }
+
+    /** Prefers a route through a follower for the calls to {@code lossy}, or for none if that is null. */
+    void avoidDirectRoute(@Nullable NodeAddress lossy) {
+        lossyLeader = lossy;
     }
 
     public long getFirstTerm() {
@@ -224,7 +232,12 @@ public final class LeaderClient implements QuorumReader.LeaderAccess {
                         return;
                     }
                     NodeAddress redirect = claim.leader();
-                    if (claim.leadingTerm() > 0) {
+                    if (claim.leadingTerm() > 0 && target.equals(lossyLeader) && follower != null) {
+                        relayedClaim.whenComplete((_, relayFailure) ->
+                                acceptClaim(target, claim.leadingTerm(), relayFailure == null ? follower : null));
+                    } else if (claim.leadingTerm() > 0 && target.equals(lossyLeader) && target.equals(leader)) {
+                        acceptClaim(target, claim.leadingTerm(), relay);
+                    } else if (claim.leadingTerm() > 0) {
                         acceptClaim(target, claim.leadingTerm(), null);
                     } else if (redirect != null
                             && knownReplicas.contains(target)
@@ -248,6 +261,7 @@ public final class LeaderClient implements QuorumReader.LeaderAccess {
 
     private @Nullable NodeAddress findFollower(NodeAddress target) {
         List<NodeAddress> followers = followedLeaders.keySet().stream()
+                .filter(replica -> !replica.equals(transport.getLocalAddress()))
                 .filter(replica -> !replica.equals(target) && target.equals(followedLeaders.get(replica)))
                 .toList();
         return followers.isEmpty()

@@ -26,8 +26,8 @@ public final class InMemoryNetwork implements AutoCloseable {
     private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
     private final Set<NodeAddress> isolatedNodes = ConcurrentHashMap.newKeySet();
     private final Map<NodeAddress, Lane> blockedLanesBySource = new ConcurrentHashMap<>();
-    private final Map<NodeAddress, Integer> maxBytesByTarget = new ConcurrentHashMap<>();
-    private final Map<NodeAddress, Long> delayMillisBySource = new ConcurrentHashMap<>();
+    private final Map<Link, Integer> maxBytesByLink = new ConcurrentHashMap<>();
+    private final Map<Map.Entry<NodeAddress, Lane>, Long> delayMillisBySource = new ConcurrentHashMap<>();
     private final HashedWheelTimer timer =
             new HashedWheelTimer(new DefaultThreadFactory("in-memory-timeout", true), 5, TimeUnit.MILLISECONDS);
 
@@ -57,9 +57,9 @@ public final class InMemoryNetwork implements AutoCloseable {
         blockedLanesBySource.put(source, lane);
     }
 
-    /** Drops the requests and responses of over {@code maxBytes} that are sent to {@code target}. */
-    public void limitMessageSize(NodeAddress target, int maxBytes) {
-        maxBytesByTarget.put(target, maxBytes);
+    /** Drops the requests and responses of over {@code maxBytes} that {@code source} sends to {@code target}. */
+    public void limitMessageSize(NodeAddress source, NodeAddress target, int maxBytes) {
+        maxBytesByLink.put(new Link(source, target), maxBytes);
     }
 
     /** Drops all messages between {@code address} and other nodes. */
@@ -69,14 +69,19 @@ public final class InMemoryNetwork implements AutoCloseable {
 
     /** Delays all later messages that {@code source} sends. */
     public void delayNode(NodeAddress source, long delayMillis) {
-        delayMillisBySource.put(source, delayMillis);
+        Stream.of(Lane.values()).forEach(lane -> delayLane(source, lane, delayMillis));
+    }
+
+    /** Delays the later messages that {@code source} sends on {@code lane}. */
+    public void delayLane(NodeAddress source, Lane lane, long delayMillis) {
+        delayMillisBySource.put(Map.entry(source, lane), delayMillis);
     }
 
     public void healPartitions() {
         blockedLinks.clear();
         blockedLanesBySource.clear();
         isolatedNodes.clear();
-        maxBytesByTarget.clear();
+        maxBytesByLink.clear();
     }
 
     @Override
@@ -94,7 +99,7 @@ public final class InMemoryNetwork implements AutoCloseable {
         }
         ByteWriter writer = new ByteWriter(256);
         encoder.accept(writer);
-        if (maxBytesByTarget.get(target.address) instanceof Integer maxBytes
+        if (maxBytesByLink.get(new Link(source.address, target.address)) instanceof Integer maxBytes
                 && writer.toByteArray().length > maxBytes) {
             return;
         }
@@ -103,7 +108,7 @@ public final class InMemoryNetwork implements AutoCloseable {
                 decoder.accept(new ByteReader(writer.toByteArray()));
             }
         });
-        if (delayMillisBySource.get(source.address) instanceof Long delayMillis) {
+        if (delayMillisBySource.get(Map.entry(source.address, lane)) instanceof Long delayMillis) {
             timer.newTimeout(_ -> delivery.run(), delayMillis, TimeUnit.MILLISECONDS);
         } else {
             delivery.run();

@@ -115,6 +115,20 @@ public final class FollowerProgress {
                 && nowNanos - request.sendNanos() < MAX_LEARNER_LAG_NANOS;
     }
 
+    /** Returns whether the follower's requests fail although it answers heartbeats and its disk is not behind. */
+    public synchronized boolean lacksEntries(NodeAddress address) {
+        return followers.get(address) instanceof Follower follower
+                && follower.hasFailedRequest
+                && follower.stalledNanos >= REPLICATION_TIMEOUT.toNanos();
+    }
+
+    /** Returns whether the followers that answer form a quorum without the leader. */
+    public synchronized boolean canElectSuccessor(Membership membership, long nowNanos) {
+        return membership.containsQuorum(followers.keySet().stream()
+                .filter(address -> isResponding(address, nowNanos))
+                .toList());
+    }
+
     /**
      * Returns whether {@code leader} should resign: too many followers answer its heartbeats but get none of its entries, and they
      * can elect another leader. A follower that waits for its own disk does not count, because it would wait under any leader. The
@@ -131,7 +145,6 @@ public final class FollowerProgress {
             long nowNanos) {
         long elapsedNanos = Math.clamp(nowNanos - checkNanos, 0, MAX_CHECK_GAP_NANOS);
         checkNanos = nowNanos;
-        List<NodeAddress> voters = new ArrayList<>();
         List<NodeAddress> receivers = new ArrayList<>(List.of(leader));
         followers.forEach((address, follower) -> {
             if (!isResponding(address, nowNanos)) {
@@ -144,11 +157,10 @@ public final class FollowerProgress {
             } else if (follower.receivedIndex <= durableIndexes.applyAsLong(address)) {
                 follower.stalledNanos += elapsedNanos;
             }
-            voters.add(address);
-            if (!follower.hasFailedRequest || follower.stalledNanos < REPLICATION_TIMEOUT.toNanos()) {
+            if (!lacksEntries(address)) {
                 receivers.add(address);
             }
         });
-        return !membership.containsQuorum(receivers) && membership.containsQuorum(voters);
+        return !membership.containsQuorum(receivers) && canElectSuccessor(membership, nowNanos);
     }
 }

@@ -1,9 +1,8 @@
 package dev.tidemark.log.raft;
 
-import dev.tidemark.core.Bytes;
+import com.google.common.collect.Maps;
+import dev.tidemark.log.LargeProbe;
 import dev.tidemark.transport.Empty;
-import dev.tidemark.transport.Endpoint;
-import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import java.util.HashMap;
@@ -22,15 +21,6 @@ final class LatencyProber {
     /** Also the round trip of a probe that fails. */
     static final long TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(RaftNodeOptions.ELECTION_TIMEOUT_MILLIS);
 
-    /** Returns its request. Only a leader sends entries, so the connections of a follower on this lane are otherwise idle. */
-    static final Endpoint<Bytes, Bytes> ECHO_ENDPOINT =
-            Endpoint.of("log.echoLargeProbe", Lane.REPLICATION, Bytes.class, Bytes.class);
-
-    /** Exceeds a jumbo frame. */
-    private static final Bytes LARGE_PROBE = Bytes.wrap(new byte[12_000]);
-
-    private static final long LARGE_PROBE_TIMEOUT_MILLIS = 1_000;
-
     private final Transport transport;
     /** The peers whose last large probe has failed, as if large packets were dropped in either direction. */
     private final Set<NodeAddress> lossyPeers = ConcurrentHashMap.newKeySet();
@@ -38,6 +28,7 @@ final class LatencyProber {
     private final Map<NodeAddress, LongSummaryStatistics> samplesByPeer = new HashMap<>();
     private final Map<NodeAddress, LatencyReport> reportsByPeer = new HashMap<>();
     private final Map<NodeAddress, Long> lastIndexesByPeer = new ConcurrentHashMap<>();
+    private volatile Set<NodeAddress> silentPeers = Set.of();
     private volatile Map<NodeAddress, Long> roundTripMicrosByPeer = Map.of();
 
     LatencyProber(Transport transport) {
@@ -47,6 +38,14 @@ final class LatencyProber {
     /** Returns the means of the last window. */
     Map<NodeAddress, Long> getRoundTrips() {
         return roundTripMicrosByPeer;
+    }
+
+    boolean isSilent(NodeAddress peer) {
+        return silentPeers.contains(peer);
+    }
+
+    boolean losesLargePackets(NodeAddress peer) {
+        return lossyPeers.contains(peer) && !isSilent(peer);
     }
 
     long getLastIndex(NodeAddress peer) {
@@ -66,7 +65,7 @@ final class LatencyProber {
         lossyPeers.retainAll(peers);
         for (NodeAddress peer : peers) {
             transport
-                    .call(peer, ECHO_ENDPOINT, LARGE_PROBE, LARGE_PROBE_TIMEOUT_MILLIS)
+                    .call(peer, LargeProbe.ENDPOINT, LargeProbe.PAYLOAD, LargeProbe.TIMEOUT_MILLIS)
                     .whenComplete((_, failure) -> {
                         if (failure == null) {
                             lossyPeers.remove(peer);
@@ -81,6 +80,8 @@ final class LatencyProber {
     synchronized Map<NodeAddress, LatencyReport> finishWindow() {
         Map<NodeAddress, Long> means = new HashMap<>();
         samplesByPeer.forEach((peer, samples) -> means.put(peer, Math.round(samples.getAverage())));
+        silentPeers = Set.copyOf(
+                Maps.filterValues(means, mean -> mean >= TIMEOUT_MICROS).keySet());
         lossyPeers.forEach(peer -> means.put(peer, TIMEOUT_MICROS));
         roundTripMicrosByPeer = means;
         Map<NodeAddress, LatencyReport> reports = new HashMap<>(reportsByPeer);

@@ -8,6 +8,7 @@ import dev.tidemark.transport.NodeAddress;
 import dev.tidemark.transport.Transport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,9 +58,18 @@ final class LeadershipBalancer {
         return prober.getLastIndex(member);
     }
 
-    /** Returns whether {@code member} has answered no probe of the last window. Any thread may call this. */
-    boolean isUnreachable(NodeAddress member) {
-        return prober.getRoundTrips().getOrDefault(member, 0L) >= LatencyProber.TIMEOUT_MICROS;
+    /** Describes the faults of the links to {@code peers} as further clauses of a sentence. Any thread may call this. */
+    String describeLinks(Collection<NodeAddress> peers) {
+        List<NodeAddress> silent = peers.stream().filter(prober::isSilent).toList();
+        List<NodeAddress> lossy =
+                peers.stream().filter(prober::losesLargePackets).toList();
+        return (silent.isEmpty() ? "" : ", and its members " + silent + " do not answer")
+                + (lossy.isEmpty() ? "" : ", and large packets between this node and " + lossy + " are lost");
+    }
+
+    /** Returns whether this replica has begun to give up {@code term} for being slow. */
+    boolean hasTransferred(long term) {
+        return transferredTerm == term;
     }
 
     /** {@code supportsLargeProbes} is whether the cluster has the version that introduced them. */
@@ -84,7 +94,7 @@ final class LeadershipBalancer {
         }
     }
 
-    /** JRaft refuses during a membership change, and resumes the term if the transfer times out. The next window then retries. */
+    /** JRaft refuses during a membership change, and the next window then retries. */
     private void transferLeadership(long term, SlowLeaderDetector.Transfer transfer) {
         if (node.transferLeadershipTo(RaftConversions.toPeer(transfer.successor()))
                 .isOk()) {

@@ -8,6 +8,7 @@ import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.log.AppendResult;
+import dev.tidemark.log.LargeProbe;
 import dev.tidemark.log.LeaderClaim;
 import dev.tidemark.log.LeaderRelay;
 import dev.tidemark.log.Leadership;
@@ -211,11 +212,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (current == null || findLeader() != null) {
             return current == null ? null : current.findStallReason();
         }
-        List<NodeAddress> unreachable = getMembership().listMembers().stream()
-                .filter(current.getBalancer()::isUnreachable)
-                .toList();
         return "the log has no leader"
-                + (unreachable.isEmpty() ? "" : ", and its members " + unreachable + " do not answer");
+                + current.getBalancer().describeLinks(getMembership().listMembers());
     }
 
     /**
@@ -319,7 +317,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 LatencyReport.ENDPOINT,
                 request -> servePeer(current ->
                         CompletableFuture.completedFuture(current.getBalancer().createReport())));
-        transport.register(LatencyProber.ECHO_ENDPOINT, CompletableFuture::completedFuture);
+        transport.register(LargeProbe.ENDPOINT, CompletableFuture::completedFuture);
         transport.register(VoteRestriction.COMMIT_BARRIER, request -> callReplica(RaftReplica::commitBarrier));
         parts.gate().registerEndpoints();
         transport.register(

@@ -246,6 +246,10 @@ final class RaftReplica implements AutoCloseable {
                         ? parts.store().getLastEntry().index() <= commitIndex
                         : !isStoringEntries(member))
                 .toList();
+        if (!stalled.isEmpty() && stalled.stream().allMatch(rpcClient.getProgress()::lacksEntries)) {
+            return "the log commits nothing, because the entries of its leader " + address + " do not reach " + stalled
+                    + "; check the network";
+        }
         return "the log commits nothing"
                 + (stalled.isEmpty()
                         ? ", because its leader " + address + " is overloaded"
@@ -268,18 +272,24 @@ final class RaftReplica implements AutoCloseable {
         resignIfReplicationFails(durableIndex);
     }
 
-    /** Also covers a leader that cannot commit its first entry, and so has no {@link Leadership}. */
+    /**
+     * Also covers a leader that cannot commit its first entry, and so has no {@link Leadership}. JRaft resumes the term if the successor
+     * of a slow leader does not get all entries within the election timeout, which a backlog on the slow link prevents.
+     */
     private void resignIfReplicationFails(long durableIndex) {
         long term = reportTerm().term();
-        if (node.isLeader(false)
-                && term != rpcClient.getResignedTerm()
-                && parts.store().findMembership() instanceof Membership membership
-                && rpcClient
-                        .getProgress()
-                        .detectReplicationFailure(
-                                address, membership, durableIndex, balancer::getDurableIndex, System.nanoTime())) {
-            LOGGER.warn("{} resigns the log's leadership, because its entries do not reach a majority", address);
-            resignationEndNanos = System.nanoTime() + FollowerProgress.RESIGNATION_PERIOD.toNanos();
+        if (!node.isLeader(false)
+                || term == rpcClient.getResignedTerm()
+                || !(parts.store().findMembership() instanceof Membership membership)) {
+            return;
+        }
+        FollowerProgress progress = rpcClient.getProgress();
+        long nowNanos = System.nanoTime();
+        if (progress.detectReplicationFailure(address, membership, durableIndex, balancer::getDurableIndex, nowNanos)
+                || (balancer.hasTransferred(term) && progress.canElectSuccessor(membership, nowNanos))) {
+            LOGGER.warn(
+                    "{} resigns the log's leadership, because its entries do not reach a majority in time", address);
+            resignationEndNanos = nowNanos + FollowerProgress.RESIGNATION_PERIOD.toNanos();
             rpcClient.resignTerm(term);
         }
     }

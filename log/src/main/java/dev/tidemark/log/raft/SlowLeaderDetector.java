@@ -61,8 +61,15 @@ final class SlowLeaderDetector {
         long leaderMicros = computeQuorumMicros(leadership.leader(), leadership.replicas(), reports);
         List<NodeAddress> followers =
                 leadership.listFollowers().stream().filter(reports::containsKey).toList();
+        // A backlog on the leader's link keeps all followers behind.
+        long requiredIndex = Math.min(
+                previousLastIndex,
+                followers.stream()
+                        .mapToLong(follower -> getLastIndex(reports, follower))
+                        .max()
+                        .orElse(0));
         Optional<Transfer> transfer = followers.stream()
-                .filter(follower -> getLastIndex(reports, follower) >= previousLastIndex)
+                .filter(follower -> getLastIndex(reports, follower) >= requiredIndex)
                 .map(follower -> new Transfer(
                         follower, computeQuorumMicros(follower, leadership.replicas(), reports), leaderMicros))
                 .min(Comparator.comparingLong(Transfer::successorMicros))

@@ -3,7 +3,9 @@ package dev.tidemark.log.raft;
 import static dev.tidemark.core.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.log.LargeProbe;
 import dev.tidemark.log.LeaderClient;
+import dev.tidemark.log.LeaderPathMonitor;
 import dev.tidemark.log.LeaderRead;
 import dev.tidemark.log.TermReport;
 import dev.tidemark.transport.Empty;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -94,6 +97,35 @@ class LeaderClientTest {
             cluster.getNetwork().healPartitions();
             followers.forEach(follower -> cluster.getNetwork().blockLink(local, follower));
             assertReadsNextCommit(cluster, client);
+        }
+    }
+
+    @Test
+    void avoidsAPathThatDropsLargePacketsAndReportsIfAllDo() {
+        try (LogCluster cluster = startCluster()) {
+            NodeAddress leader = cluster.awaitConvergence().address();
+            Transport transport = cluster.startClient();
+            LeaderClient client = new LeaderClient(transport, cluster::getAddresses);
+            LeaderPathMonitor monitor = new LeaderPathMonitor(transport);
+            BooleanSupplier sendsLargeCall = () -> {
+                monitor.checkPath(client, cluster.awaitLeader().address());
+                return client.call(LargeProbe.ENDPOINT, LargeProbe.PAYLOAD, 500)
+                        .handle((_, failure) -> failure == null)
+                        .join();
+            };
+            waitUntil("a direct call", sendsLargeCall);
+
+            cluster.getNetwork().limitMessageSize(transport.getLocalAddress(), leader, 1500);
+            waitUntil("a relayed call", () -> sendsLargeCall.getAsBoolean() && monitor.findFaultReason() == null);
+
+            cluster.getAddresses()
+                    .forEach(replica ->
+                            cluster.getNetwork().limitMessageSize(transport.getLocalAddress(), replica, 1500));
+            waitUntil("the report", () -> !sendsLargeCall.getAsBoolean() && monitor.findFaultReason() != null);
+            assertReadsNextCommit(cluster, client);
+
+            cluster.getNetwork().healPartitions();
+            waitUntil("the recovery", () -> sendsLargeCall.getAsBoolean() && monitor.findFaultReason() == null);
         }
     }
 

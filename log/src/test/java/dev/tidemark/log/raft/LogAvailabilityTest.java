@@ -46,15 +46,31 @@ class LogAvailabilityTest {
             cluster.listRunningReplicas()
                     .forEach(replica -> replica.log().setClusterVersion(ClusterVersion.V0_6.getNumber()));
 
-            cluster.getNetwork().limitMessageSize(leader.address(), 1500);
+            cluster.listOthers(leader.address())
+                    .forEach(follower -> cluster.getNetwork().limitMessageSize(follower, leader.address(), 1500));
 
             awaitOtherLeader(cluster, leader);
         }
     }
 
+    /** Only the balancer can end the term: the entries take longer than a transfer may, but no request fails. */
+    @Test
+    void slowLeaderResignsIfItsTransferTimesOut() {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            LogCluster.Replica leader = cluster.awaitConvergence();
+            cluster.getNetwork().delayNode(leader.address(), 150);
+            cluster.getNetwork().delayLane(leader.address(), Lane.REPLICATION, 1_200);
+
+            waitUntil("another replica leads", () -> {
+                CompletableFuture<?> _ = leader.appendEntry(leader.createNextEntry(10));
+                return !cluster.awaitLeader().address().equals(leader.address());
+            });
+        }
+    }
+
     /** The follower cannot elect another leader by itself. */
     @Test
-    void leaderOfTwoMembersNamesTheOneThatStoresNoEntries() {
+    void leaderOfTwoMembersNamesTheOneThatGetsNoEntries() {
         try (LogCluster cluster = new LogCluster(directory, 2).startAll()) {
             cluster.commitEntries(1, 100);
             LogCluster.Replica leader = cluster.awaitConvergence();
@@ -63,7 +79,7 @@ class LogAvailabilityTest {
             cluster.listRunningReplicas()
                     .forEach(replica -> cluster.getNetwork().blockLane(replica.address(), Lane.REPLICATION));
             CompletableFuture<?> _ = leader.appendEntry(leader.createNextEntry(100));
-            String expectedReason = cluster.listOthers(leader.address()) + " store no entries";
+            String expectedReason = "do not reach " + cluster.listOthers(leader.address());
             // An election on a busy machine leaves no replica that has started leading.
             waitUntil(
                     "the status names the follower",

@@ -86,6 +86,13 @@ class SlowLeaderDetectorTest {
         assertThat(leaders).containsExactly(0, memberCount - 1);
     }
 
+    @Test
+    void transfersAlthoughTheSlowLinkKeepsAllFollowersBehind() {
+        laggingNodes.addAll(List.of(1, 2));
+        runWindows(3, 5, node -> node == 0 ? SLOW_MICROS : FAST_MICROS);
+        assertThat(leaders).hasSize(2);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void transfersFromAModeratelySlowLeaderOnlyLaterAndBetweenHosts(boolean separateHosts) {

@@ -8,7 +8,9 @@ import dev.tidemark.commit.control.PartitionStatus;
 import dev.tidemark.commit.disk.DiskReport;
 import dev.tidemark.commit.format.Topology;
 import dev.tidemark.commit.format.Topology.Role;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.log.LeaderClient;
+import dev.tidemark.log.LeaderPathMonitor;
 import dev.tidemark.log.LogStatus;
 import dev.tidemark.server.config.NodeConfig;
 import dev.tidemark.transport.Empty;
@@ -36,6 +38,7 @@ final class ControllerLink {
 
     private final NodeConfig config;
     private final Transport transport;
+    private final LeaderPathMonitor pathMonitor;
     private volatile LeaderClient leader;
     /** The answers to the last query of {@link #findReplacementLogId}. */
     private List<CompletableFuture<Optional<LogStatus>>> logStatuses = List.of();
@@ -59,6 +62,7 @@ final class ControllerLink {
         this.transport = transport;
         this.logReplicas = config.listKnownLogReplicas();
         this.leader = createLeaderClient();
+        this.pathMonitor = new LeaderPathMonitor(transport);
     }
 
     /** Forgets what the log has said so far, once an override of its rejoin gate has stopped the leader client. */
@@ -111,10 +115,11 @@ final class ControllerLink {
         return System.nanoTime() - lastResponseNanos < CONTACT_TIMEOUT_NANOS ? tolerance : FaultTolerance.NONE;
     }
 
-    /** Returns why the log commits nothing although its leader answers, or null. Reads may still work. */
+    /** Returns why writes through this node hang although the log leader answers, or null. Reads may still work. */
     @Nullable
     String findStallReason() {
-        return stallReason;
+        String reason = stallReason;
+        return reason != null ? reason : pathMonitor.findFaultReason();
     }
 
     /** Returns why the cluster cannot serve SQL through this node, or null if it can. */
@@ -166,6 +171,10 @@ final class ControllerLink {
             available = response.available();
             tolerance = response.tolerance();
             stallReason = response.stallReason();
+            if (response.clusterVersion() >= ClusterVersion.V0_6.getNumber()
+                    && leader.findLeader() instanceof NodeAddress address) {
+                pathMonitor.checkPath(leader, address);
+            }
             acceptedLogId = response.logId();
             // The controller refuses the heartbeat if the listed node has another address.
             if (topology.nodes().containsKey(config.id())) {

@@ -1,5 +1,6 @@
 package dev.tidemark.commit.control.simulation;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.control.simulation.SimulatedNetwork.Filter;
@@ -292,6 +293,19 @@ class LogSimulationTest {
             requirePromptCommit(cluster);
             resumeLog(cluster);
         });
+    }
+
+    /** The restarted replica may have acknowledged the entry that only the leader has, so it votes for no other candidate. */
+    @Test
+    void commitsResumeIfAFollowerRestartsBeforeALeaderWithoutReplicationResigns() throws Exception {
+        SimulatedLog cluster = new SimulatedLog(1, 3);
+        List<NodeAddress> nodes = listFollowersAndLeader(cluster);
+        cluster.network.dropMessages(
+                message -> message.hasEntries() && message.source().equals(nodes.getLast()));
+        cluster.network.runFor(1000);
+        cluster.restartProcess(nodes.getFirst());
+
+        expectFailure("K1172", () -> cluster.requireCommitOnAll(nodes.subList(0, 2)));
     }
 
     @Test
