@@ -140,6 +140,8 @@ public final class SessionActivity {
         if (remainingTickCount.getAndUpdate(count -> Math.max(0, count - 1)) == 1) {
             terminate(CLIENT_DISCONNECTED);
         } else {
+            // A query or a wait may have started since the disconnect.
+            cancelIfAbandoned();
             scheduleDisconnectTick();
         }
     }

@@ -70,6 +70,19 @@ class AbandonedWriteTest extends SingleNodeFixture {
         executeAll(connection, "DROP TABLE docks");
     }
 
+    /** The disconnect arrives during the write, which may finish. */
+    @Test
+    void queryThatStartsAfterTheDisconnectEndsWithItsLocks() {
+        try (WireClient client = WireClient.connect(cluster.getSqlPort(1))) {
+            client.runQuery("SELECT pg_advisory_lock(2)");
+            client.addMessage('Q', "INSERT INTO delays SELECT length(pg_sleep(0.1)::text)")
+                    .addMessage('Q', "SELECT pg_sleep(600)")
+                    .send();
+        }
+
+        waitForCount("SELECT pg_try_advisory_xact_lock(2)::int", 1);
+    }
+
     private WireClient sendQuery(String sql) {
         return WireClient.connect(cluster.getSqlPort(1)).addMessage('Q', sql).send();
     }
