@@ -9,7 +9,7 @@ import java.util.Set;
  * @param timestamp all serving replicas had applied it before the measurement; {@link Long#MAX_VALUE} if none serves
  * @param replicaCount the open replicas, which the sizes cover
  * @param unwrittenBytes the applied changes that are still in memory
- * @param releasedBytes the files that will be deleted after the next checkpoint
+ * @param releasedBytes the files that will be deleted after the current merges and the next checkpoints
  * @param storedBytes the rows, indexes and aggregates
  * @param mergeBytes the largest keyspace of one partition
  * @param tableBytes the largest table with its indexes and aggregates, in all partitions

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -37,15 +39,23 @@ public final class RetainedCheckpoints {
     private static final String NEXT_SUFFIX = "-next";
     private static final String RUN_SUFFIX = ".retained";
 
+    /** Log replicas that work reach a new checkpoint within this time. */
+    private static final long ADVANCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final Path directory;
     private final ReentrantLock lock = new ReentrantLock();
     private final Map<Path, Manifest> manifestsByLink = new HashMap<>();
     private final Set<Path> runLinks = new HashSet<>();
+    /** Those of {@link #runLinks} that this object has created. */
+    private final Map<Long, NewLink> newLinksByRunId = new ConcurrentHashMap<>();
+
     private Manifest current;
     private volatile Supplier<Map<Integer, Long>> logTimestampSource = Map::of;
 
     /** Whether some of {@link #runLinks} may be unlisted. */
     private boolean hasAdvanced;
+
+    private record NewLink(long byteCount, long createdNanos) {}
 
     /** Reads the checkpoints that are retained in {@code directory}, whose manifest is {@code current}. */
     RetainedCheckpoints(Path directory, Manifest current) throws IOException {
@@ -75,6 +85,15 @@ public final class RetainedCheckpoints {
                 .collect(Collectors.toSet());
     }
 
+    /** Returns the size of the runs that only a retained checkpoint keeps, and that it should release soon. Any thread may call it. */
+    long measureReleasedBytes(RunDirectory runs) {
+        return newLinksByRunId.entrySet().stream()
+                .filter(link -> runs.findRun(link.getKey()) == null
+                        && System.nanoTime() - link.getValue().createdNanos() < ADVANCE_TIMEOUT_NANOS)
+                .mapToLong(link -> link.getValue().byteCount())
+                .sum();
+    }
+
     void setLogTimestampSource(Supplier<Map<Integer, Long>> source) {
         logTimestampSource = source;
     }
@@ -84,13 +103,16 @@ public final class RetainedCheckpoints {
         lock.lock();
         try {
             Set<Long> removedIds = Sets.difference(current.collectRunIds(), next.collectRunIds());
-            for (long runId : Sets.intersection(removedIds, collectRunIds())) {
+            Set<Long> linkedIds = Set.copyOf(Sets.intersection(removedIds, collectRunIds()));
+            for (long runId : linkedIds) {
                 space.runMetadataWrite(
                         directory, () -> createMissingLink(getRunLink(runId), RunDirectory.getFile(directory, runId)));
                 runLinks.add(getRunLink(runId));
             }
             Manifest.getFile(directory).write(next, space);
             current = next;
+            linkedIds.forEach(runId -> newLinksByRunId.put(
+                    runId, new NewLink(getRunLink(runId).toFile().length(), System.nanoTime())));
             // On a busy disk, many checkpoints can pass between two calls of advanceTo.
             advanceAllLinks(logTimestampSource.get());
         } finally {
@@ -246,6 +268,7 @@ public final class RetainedCheckpoints {
             Files.deleteIfExists(link);
             runLinks.remove(link);
         }
+        newLinksByRunId.keySet().removeIf(runId -> !runLinks.contains(getRunLink(runId)));
     }
 
     private Path getRunLink(long runId) {

@@ -39,7 +39,8 @@ public final class SpaceMeter {
                 replicas.size(),
                 meter.unwrittenBytes + pools.getUnwrittenChunkBytes(),
                 replicas.stream()
-                        .mapToLong(replica -> replica.getDirectory().getReleasedBytes())
+                        .mapToLong(replica -> replica.getDirectory().getReleasedBytes()
+                                + replica.getRetainedCheckpoints().measureReleasedBytes(replica.getDirectory()))
                         .sum(),
                 meter.byteCountsByTableId.values().stream()
                         .mapToLong(Long::longValue)

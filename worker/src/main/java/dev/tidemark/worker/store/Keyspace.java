@@ -537,7 +537,7 @@ public final class Keyspace {
                 cancelMerge(inputs);
             }
             directory.releaseRuns(inputRuns);
-            directory.releaseClaim(merge.claimedBytes());
+            planner.releaseSpace(merge);
         });
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the next merge of one keyspace among the layers that no other merge has, and claims the disk space for it. Any thread may call
- * {@link #recordScan}. The other methods require the lock of the keyspace.
+ * {@link #recordScan} and {@link #releaseSpace}. The other methods require the lock of the keyspace.
  */
 final class MergePlanner {
     /** A merge of this size proceeds on a disk that is low on space, so that reads stay fast. */
@@ -20,8 +20,8 @@ final class MergePlanner {
     private final Set<Layer> mergingLayers = new HashSet<>();
     private final ScanCostTracker scanCosts = new ScanCostTracker();
 
-    /** The caller must pass {@code inputs} to {@link #endMerge}, and release {@code claimedBytes} in the directory. */
-    record Merge(List<Layer> inputs, boolean discardsTombstones, long claimedBytes) {}
+    /** The caller must pass {@code inputs} to {@link #endMerge}, and then the merge to {@link #releaseSpace}. It will free about {@code freedBytes}. */
+    record Merge(List<Layer> inputs, boolean discardsTombstones, long claimedBytes, long freedBytes) {}
 
     /**
      * What a choice depends on besides the layers.
@@ -53,6 +53,12 @@ final class MergePlanner {
 
     void endMerge(List<Layer> inputs) {
         inputs.forEach(mergingLayers::remove);
+    }
+
+    /** Must follow the release of the inputs of {@code merge}, so that their space always counts as released. */
+    void releaseSpace(Merge merge) {
+        directory.releaseClaim(merge.claimedBytes());
+        directory.addMergeGarbage(-merge.freedBytes());
     }
 
     /** Returns a merge of some of {@code stored} that spans no missing layer, if one is due. */
@@ -127,6 +133,10 @@ final class MergePlanner {
 
     private Merge startMerge(List<Layer> inputs, boolean discardsTombstones, long claimedBytes) {
         mergingLayers.addAll(inputs);
-        return new Merge(inputs, discardsTombstones, claimedBytes);
+        long freedBytes = discardsTombstones
+                ? inputs.stream().mapToLong(Layer::getByteCount).sum() - claimedBytes
+                : 0;
+        directory.addMergeGarbage(freedBytes);
+        return new Merge(inputs, discardsTombstones, claimedBytes, freedBytes);
     }
 }

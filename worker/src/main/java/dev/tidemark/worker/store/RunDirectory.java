@@ -179,7 +179,12 @@ public final class RunDirectory implements AutoCloseable {
         return garbageBytes.get();
     }
 
-    /** Returns the size of the released runs that are not deleted yet. */
+    /** Counts what a queued or running merge will free as released. */
+    void addMergeGarbage(long byteCount) {
+        releasedBytes.addAndGet(byteCount);
+    }
+
+    /** Returns the size of the released runs that are not deleted yet, and what the current merges will free. */
     public long getReleasedBytes() {
         return releasedBytes.get();
     }
