@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's access to the cluster. Any thread may call any method; those that take a {@link Cancellation} block. */
@@ -76,6 +77,28 @@ public interface Coordinator {
                         id,
                         OutcomeSignature.createForDefinition(digest, List.of(), 0),
                         _ -> Optional.empty(),
+                        null),
+                cancellation);
+    }
+
+    /**
+     * Commits {@code newCatalog} without writes. If other DDL precedes it, the same round commits what {@code rebaser} makes of the later catalog, and
+     * can reserve that. A loop over single attempts would starve.
+     *
+     * @return null, with nothing written, if {@code rebaser} returns nothing
+     */
+    default @Nullable CommitReport changeCatalog(
+            Catalog newCatalog,
+            Function<Catalog, Optional<Catalog>> rebaser,
+            TransactionId id,
+            Cancellation cancellation) {
+        return changeCatalog(
+                new CatalogChange(
+                        newCatalog,
+                        List.of(),
+                        id,
+                        OutcomeSignature.createForDefinition(0, List.of(), 0),
+                        rebaser,
                         null),
                 cancellation);
     }

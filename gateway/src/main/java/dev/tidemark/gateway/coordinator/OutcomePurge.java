@@ -19,6 +19,7 @@ import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.sql.catalog.SystemTables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Replaces old permanent outcomes by {@link PurgedIds markers}. Each batch is one transaction, so a reader always finds one of the two. */
 final class OutcomePurge {
@@ -55,7 +56,10 @@ final class OutcomePurge {
         CommitReport report = null;
         while (report == null) {
             report = coordinator.changeCatalog(
-                    coordinator.refreshCatalog(cancellation).withNextVersion(), List.of(), createId(), 0, cancellation);
+                    coordinator.refreshCatalog(cancellation).withNextVersion(),
+                    latest -> Optional.of(latest.withNextVersion()),
+                    createId(),
+                    cancellation);
         }
         if (report.error() != null) {
             throw report.error().toException();

@@ -11,8 +11,8 @@ import dev.tidemark.gateway.statement.CommitReport;
 import dev.tidemark.gateway.statement.PlanChangedException;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.transaction.Resubmission;
+import dev.tidemark.gateway.wire.ConnectionClosedException;
 import dev.tidemark.sql.catalog.Catalog;
-import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.UserTypes;
 import dev.tidemark.sql.ddl.DdlStep;
 import dev.tidemark.sql.ddl.DraftTables;
@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -186,20 +187,46 @@ final class TransactionCatalog {
         return new Edit(ddl, earlierWriteCount, shared);
     }
 
-    /** Reserves the ids of {@code edit}, which was planned with {@code shared}. Returns false if that is no longer the latest catalog. */
-    boolean tryReserveIds(Edit edit, Catalog shared, Cancellation cancellation) {
-        if (edit.effect.nextId() == edit.firstId) {
-            return true;
+    /** {@code edit} and the {@code shared} catalog that it was planned with. */
+    record PlannedEdit(Edit edit, Catalog shared) {
+        boolean needsIds() {
+            return edit.effect.nextId() != edit.firstId;
         }
-        List<TableDefinition> tables = edit.effect.newTables();
-        Catalog reserved = DraftTables.addDrafts(
-                shared, tables, edit.effect.nextId(), edit.ddl.context().startMicros());
-        if (edit.effect.catalog() instanceof Catalog changed) {
-            reserved = DraftTables.addFeedTable(reserved, changed);
+
+        /** Returns the successor of {@link #shared} that reserves the ids. */
+        Catalog createReservation() {
+            Catalog reserved = DraftTables.addDrafts(
+                    shared,
+                    edit.effect.newTables(),
+                    edit.effect.nextId(),
+                    edit.ddl.context().startMicros());
+            return edit.effect.catalog() instanceof Catalog changed
+                    ? DraftTables.addFeedTable(reserved, changed)
+                    : reserved;
         }
+    }
+
+    /**
+     * Reserves the ids of {@code first}, and plans it again whenever other DDL takes the catalog's next version.
+     *
+     * @return the edit that has its ids, or null if it fails or needs none under a later catalog
+     */
+    @Nullable
+    PlannedEdit tryReserveIds(PlannedEdit first, Cancellation cancellation) {
+        if (!first.needsIds()) {
+            return first;
+        }
+        PlannedEdit[] last = {first};
         CommitReport report;
         try {
-            report = coordinator.changeCatalog(reserved, List.of(), internalIds.get(), 0, cancellation);
+            report = coordinator.changeCatalog(
+                    first.createReservation(),
+                    latest -> tryPlanAgain(first.edit(), latest).map(planned -> {
+                        last[0] = planned;
+                        return planned.createReservation();
+                    }),
+                    internalIds.get(),
+                    cancellation);
         } catch (SqlException e) {
             // The client's transaction has not committed, whatever became of the reservation.
             cancellation.throwIfCancelled();
@@ -208,16 +235,26 @@ final class TransactionCatalog {
                     : e;
         }
         if (report == null) {
-            return false;
+            return null;
         }
         if (report.error() instanceof SqlError error) {
             throw error.toException();
         }
-        tables.forEach(table -> draftIds.add(table.id()));
-        if (coordinator.getCatalog().version() < reserved.version()) {
+        last[0].edit().effect.newTables().forEach(table -> draftIds.add(table.id()));
+        if (coordinator.getCatalog().version() <= last[0].shared().version()) {
             coordinator.refreshCatalog(cancellation);
         }
-        return true;
+        return last[0];
+    }
+
+    private Optional<PlannedEdit> tryPlanAgain(Edit edit, Catalog latest) {
+        try {
+            return Optional.of(new PlannedEdit(planEdit(edit.ddl, edit.earlierWriteCount, latest), latest))
+                    .filter(PlannedEdit::needsIds);
+        } catch (SqlException | ConnectionClosedException _) {
+            // The caller's next plan throws it again.
+            return Optional.empty();
+        }
     }
 
     /** Makes {@code edit}, whose writes have succeeded, visible to the later statements. */
@@ -251,17 +288,24 @@ final class TransactionCatalog {
             for (Catalog shared = coordinator.getCatalog();
                     !draftIds.isEmpty();
                     shared = coordinator.refreshCatalog(cancellation)) {
-                Catalog cleaned = DraftTables.removeDrafts(shared, draftIds::contains);
-                if (cleaned.tables().size() == shared.tables().size()) {
+                Catalog cleaned = tryRemoveDrafts(shared).orElse(null);
+                if (cleaned == null) {
                     return;
                 }
                 cancellation = cancellation != null ? cancellation : DdlCommitter.startUndoTimeout();
-                coordinator.changeCatalog(cleaned.withNextVersion(), List.of(), internalIds.get(), 0, cancellation);
+                coordinator.changeCatalog(cleaned, this::tryRemoveDrafts, internalIds.get(), cancellation);
             }
         } catch (SqlException e) {
             LOGGER.warn(
                     "cannot remove the draft tables {} of a transaction that has ended: {}", draftIds, e.getMessage());
         }
+    }
+
+    /** Returns the successor of {@code shared} without this transaction's drafts, or nothing if it has none. */
+    private Optional<Catalog> tryRemoveDrafts(Catalog shared) {
+        return Optional.of(DraftTables.removeDrafts(shared, draftIds::contains))
+                .filter(cleaned -> cleaned.tables().size() < shared.tables().size())
+                .map(Catalog::withNextVersion);
     }
 
     /** Returns the definitions of {@code shared} after {@code last} and the edits before it. */

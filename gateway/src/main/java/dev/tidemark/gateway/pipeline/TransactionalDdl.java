@@ -5,6 +5,7 @@ import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.Cancellation;
 import dev.tidemark.core.SqlException;
+import dev.tidemark.gateway.pipeline.TransactionCatalog.PlannedEdit;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.transaction.Resubmission;
 import dev.tidemark.gateway.transaction.WriteOptions;
@@ -36,15 +37,14 @@ record TransactionalDdl(SessionResources resources, StatementRunner runner, DdlS
                 checkNoConcurrentSubmission(cancellation);
                 return new Parts(List.of(catalog.createFailingPart(ddl)), 0, () -> {});
             }
-            DdlStatement.Effect effect = edit.getEffect();
-
-            if (catalog.tryReserveIds(edit, shared, cancellation)) {
-                edit.countViolations(shared, cancellation);
+            if (catalog.tryReserveIds(new PlannedEdit(edit, shared), cancellation) instanceof PlannedEdit reserved) {
+                reserved.edit().countViolations(reserved.shared(), cancellation);
+                DdlStatement.Effect effect = reserved.edit().getEffect();
                 if (effect.catalog() != null) {
                     transaction.markCatalogChanged();
                 }
-                return new Parts(edit.listParts(), PlanFootprint.estimateCopyBytes(shared), () -> {
-                    catalog.addEdit(edit);
+                return new Parts(reserved.edit().listParts(), PlanFootprint.estimateCopyBytes(shared), () -> {
+                    catalog.addEdit(reserved.edit());
                     effect.notices().forEach(notice -> resources.sendNotice(MessageWriter.Severity.NOTICE, notice));
                 });
             }
