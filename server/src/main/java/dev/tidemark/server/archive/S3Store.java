@@ -31,6 +31,12 @@ final class S3Store implements ObjectStore {
     /** No socket timeout covers sending, so an upload gets the time that it needs at this rate. */
     private static final int MIN_UPLOAD_BYTES_PER_SECOND = 64 << 10;
 
+    /** The wait for an answer starts once the socket has buffered the end of an upload. That is up to 4 MiB on Linux. */
+    private static final Duration LARGE_UPLOAD_SILENCE_TIMEOUT =
+            SILENCE_TIMEOUT.plusSeconds((4 << 20) / MIN_UPLOAD_BYTES_PER_SECOND);
+
+    private static final int MAX_SMALL_UPLOAD_BYTES = 2 * MIN_UPLOAD_BYTES_PER_SECOND;
+
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = ATTEMPT_TIMEOUT.multipliedBy(3);
 
@@ -44,14 +50,21 @@ final class S3Store implements ObjectStore {
             BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(200), Duration.ofSeconds(2));
 
     private final S3Client client;
+    private final S3Client largeUploadClient;
     private final String bucket;
     private final String prefix;
 
-    /** Everything that the library would look up in profiles, the environment or a metadata service is set, so it contacts only {@code endpoint}. */
     S3Store(URI endpoint, String region, AwsCredentialsProvider credentials, String bucket, String prefix) {
         this.bucket = bucket;
         this.prefix = prefix;
-        client = S3Client.builder()
+        client = createClient(endpoint, region, credentials, SILENCE_TIMEOUT);
+        largeUploadClient = createClient(endpoint, region, credentials, LARGE_UPLOAD_SILENCE_TIMEOUT);
+    }
+
+    /** Everything that the library would look up in profiles, the environment or a metadata service is set, so it contacts only {@code endpoint}. */
+    private static S3Client createClient(
+            URI endpoint, String region, AwsCredentialsProvider credentials, Duration socketTimeout) {
+        return S3Client.builder()
                 .endpointOverride(endpoint)
                 .forcePathStyle(true)
                 .region(Region.of(region))
@@ -71,7 +84,7 @@ final class S3Store implements ObjectStore {
                         .apiCallTimeout(CALL_TIMEOUT)
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
                 .httpClientBuilder(Apache5HttpClient.builder()
-                        .socketTimeout(SILENCE_TIMEOUT)
+                        .socketTimeout(socketTimeout)
                         .proxyConfiguration(ProxyConfiguration.builder()
                                 .useSystemPropertyValues(false)
                                 .useEnvironmentVariableValues(false)
@@ -82,7 +95,8 @@ final class S3Store implements ObjectStore {
     @Override
     public void writeObject(String key, byte[] contents) throws IOException {
         Duration timeout = ATTEMPT_TIMEOUT.plusSeconds(contents.length / MIN_UPLOAD_BYTES_PER_SECOND);
-        callServer(() -> client.putObject(
+        S3Client uploader = contents.length > MAX_SMALL_UPLOAD_BYTES ? largeUploadClient : client;
+        callServer(() -> uploader.putObject(
                 request -> request.bucket(bucket)
                         .key(prefix + key)
                         // A bucket with Object Lock refuses an upload without a checksum.
@@ -139,6 +153,7 @@ final class S3Store implements ObjectStore {
     @Override
     public void close() {
         client.close();
+        largeUploadClient.close();
     }
 
     private static <T> T callServer(Supplier<T> call) throws IOException {

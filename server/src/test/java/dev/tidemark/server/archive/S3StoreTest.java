@@ -61,7 +61,24 @@ class S3StoreTest {
         assertThat(requestCount).hasValue(2);
     }
 
+    /** For the client, that equals a server which takes this long to drain the socket's buffer. */
+    @Test
+    void largeUploadWaitsLongerForItsAnswer() throws Exception {
+        uploadObject(new byte[2 << 20], exchange -> {
+            if (requestCount.get() == 1) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(14));
+            }
+            sendStatus(exchange, 200);
+        });
+
+        assertThat(requestCount).hasValue(1);
+    }
+
     private void uploadObject(HttpHandler handler) throws Exception {
+        uploadObject("abc".getBytes(StandardCharsets.UTF_8), handler);
+    }
+
+    private void uploadObject(byte[] contents, HttpHandler handler) throws Exception {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/", exchange -> {
@@ -76,7 +93,7 @@ class S3StoreTest {
         Path credentials =
                 Files.writeString(directory.resolve("credentials"), "access-key-id=test\nsecret-access-key=test\n");
         try (ObjectStore store = new ArchiveLocation.Bucket(url, credentials).openStore()) {
-            store.writeObject("part", "abc".getBytes(StandardCharsets.UTF_8));
+            store.writeObject("part", contents);
         } finally {
             server.stop(0);
         }

@@ -70,7 +70,8 @@ final class LayerMerger {
     }
 
     static void scanEntries(RunDirectory directory, Layer layer, Consumer<Cursor> visitor) {
-        Cursor entries = layer.openCursor(0);
+        // A visitor may replace the value, which in the cursor of a run is also the block that it decodes.
+        Cursor entries = new MergeCursor(List.of(layer.openCursor(0)));
         for (boolean found = entries.seek(Cursor.NO_BYTES); found; found = entries.next()) {
             directory.checkOpen();
             visitor.accept(entries);

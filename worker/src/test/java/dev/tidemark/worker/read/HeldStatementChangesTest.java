@@ -47,6 +47,7 @@ class HeldStatementChangesTest {
     private final Consumer lagging = new Consumer(SystemTables.FIRST_USER_ID + 2);
     private final List<Consumer> consumers = List.of(idle, busy, lagging);
     private long stageId;
+    private int payloadBytes = PAYLOAD_BYTES;
 
     @AutoClose
     private final TestReplica replica = new TestReplica();
@@ -84,6 +85,8 @@ class HeldStatementChangesTest {
     void slotsReadAllTheirChangesWhileTheOthersAreDiscarded(long seed) throws IOException {
         Random random = new Random(seed);
         for (int step = 0; step < 150; step++) {
+            // Small rows share a block of a run.
+            payloadBytes = random.nextInt(4) == 0 ? PAYLOAD_BYTES : random.nextInt(20);
             switch (random.nextInt(10)) {
                 case 0, 1 -> discardUnheldHistory();
                 case 2 -> readAndConfirm(random.nextInt(4) == 0 ? lagging : busy);
@@ -147,7 +150,7 @@ class HeldStatementChangesTest {
     }
 
     private Row addRow(Consumer consumer) {
-        Row row = Row.of(log.getNextTimestamp(), (long) consumer.unconfirmedRows.size(), "x".repeat(PAYLOAD_BYTES));
+        Row row = Row.of(log.getNextTimestamp(), (long) consumer.unconfirmedRows.size(), "x".repeat(payloadBytes));
         consumer.unconfirmedRows.add(row);
         return row;
     }
