@@ -1,5 +1,7 @@
 # K1170: a leader whose bandwidth was below the write rate never handed over
 
+**Partly fixed.** With 100 Mbit/s that the connections share fairly, and rows of 4 MB, a point write still takes 1.9 s on nodes of one host. `LogAvailabilityTest.leaderWhoseEntriesAloneAreSlowIsReplaced` is the expected failure.
+
 **Found by** the independent tester of the log's fixes, a model.
 
 **Symptom.** With 10 Mbit/s for the leader and 12 sessions that wrote rows of 100 KB, a point write took 2.5 s for as long as the fault lasted.

@@ -9,6 +9,6 @@
 **Fix.** From cluster version 0.6, every node sends the leader 12 KB every 2 s. After three failures in a row, `LeaderClient` prefers a follower as its route. After three more on that route, `/health` answers 503 with the reason.
 A node no longer chooses itself as that follower.
 
-**Cost.** 12 KB/s of the leader's traffic for each node. The tester's write now commits after 4 s.
+**Cost.** 12 KB/s of the leader's traffic for each node. The tester's write now commits after 4 to 6 s. Before `raise-version`, nothing notices lost large packets on the way to the leader.
 
 **Test.** `LeaderClientTest.avoidsAPathThatDropsLargePacketsAndReportsIfAllDo`. The planted bug is `log-lossy-route-stays`.

@@ -23,6 +23,7 @@ A failure counts as the worst round trip, so the rule for slow leaders hands ove
 A log node without a leader names the members that do not answer. Logins and reads do not depend on either.
 
 **Cost.** With the packets dropped, the longest time without a commit was under 5 s, and before there was none within 36 s. The large probes take 24 KB/s for each follower and peer. A faulty node can win a later election, and then costs those seconds again.
+Three nodes that shared one core wrote and deleted rows of 10 KB for 150 s without an election or a 503.
 
 **Tests.** `LogAvailabilityTest` on JRaft, `FollowerProgressTest` for the cases in which the leader must stay, and `LogSimulationTest.commitsResumeIfOnlyTheHeartbeatsOfTheLeaderArrive` for the limit of 10 s.
 The planted bug is `log-leader-without-replication`.

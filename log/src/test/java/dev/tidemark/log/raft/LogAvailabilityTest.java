@@ -1,6 +1,7 @@
 package dev.tidemark.log.raft;
 
 import static dev.tidemark.core.Conditions.waitUntil;
+import static dev.tidemark.core.ExpectedFailure.allowFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.ClusterVersion;
@@ -65,6 +66,23 @@ class LogAvailabilityTest {
                 CompletableFuture<?> _ = leader.appendEntry(leader.createNextEntry(10));
                 return !cluster.awaitLeader().address().equals(leader.address());
             });
+        }
+    }
+
+    /** Probes are fast and no request fails, so the backlog looks like the result of load. */
+    @Test
+    void leaderWhoseEntriesAloneAreSlowIsReplaced() throws Exception {
+        try (LogCluster cluster = new LogCluster(directory, 3).startAll()) {
+            LogCluster.Replica leader = cluster.awaitConvergence();
+            cluster.getNetwork().delayLane(leader.address(), Lane.REPLICATION, 1_200);
+
+            for (int count = 0; count < 100; count++) {
+                CompletableFuture<?> _ = leader.appendEntry(leader.createNextEntry(10));
+                Thread.sleep(100);
+            }
+
+            allowFailure(
+                    "K1170", () -> assertThat(cluster.awaitLeader().address()).isNotEqualTo(leader.address()));
         }
     }
 
