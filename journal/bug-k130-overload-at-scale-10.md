@@ -49,7 +49,10 @@ than a 32nd of the pool still wait 3 s for each queued client that does not read
 One later run, on three cores of a shared machine, passed in 10 minutes: all 200 logins and 20 UPDATEs completed, and the slowest point write took 8.7 s.
 
 The wait behind clients that do not read follows from two rules: large work runs in arrival order, and such a client keeps its memory for 3 s. Whether a queued client will read is
-unknown until its result exists. Removing the wait means dropping a rule or spilling unsent results to disk, and we tried neither.
+unknown until its result exists. Removing the wait means dropping a rule or spilling unsent results to disk.
+
+**Second attempt.** With a timeout of 0.1 s instead of 3 s, a query of 10 MB behind 40 such clients took 2.9 s instead of 24 s. It was not kept: the wait still grows with their number, and any client that pauses for 0.1 s could lose its session,
+although one that paused for 1 s survived that run. Spilling was not built, because the results of this test's clients would take 300 GB.
 
 **Tests.** `MemoryBoundsTest.smallQueryDoesNotWaitForEachQueuedClientThatDoesNotRead`; `MemoryPoolTest.moderateWorkPassesALargeWaiterWithoutDelayingIt`;
 `CarrierLoopTest`; `CapacityPoolTest.waiterCountsInTheMemoryPool`; `NodeResourcesTest`; `LoginTimeoutTest`. The last five were seen to fail without their changes.

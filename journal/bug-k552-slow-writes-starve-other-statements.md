@@ -17,3 +17,11 @@ because a cancellation alone would let later pipelines run that may depend on th
 
 **Cause, on the workers.** Pages ran in the order of arrival, and the first pages of catch-ups shared their threads with small reads. The expiry queued behind large sorts, and waited for the slowest worker.
 [Priorities and fair turns](worker-priorities.md) fix that, and make long scans on a busy worker two to three times as long. `PageSchedulerTest`, `WorkPriorityTest` and `PreparationMajorityTest` show it.
+
+## Open: the round trips of an expiry
+
+A range deletion takes ten round trips in a row: its first page, opening the stage, the claim, the count, the chunk, the preparation, a snapshot, the catch-up, the outcomes and the commit. Expiries of one table wait for each other, so that bounds their rate.
+`SlowSweepTest.rangeDeletionTakesFourSequentialRoundTrips` counts them, and is expected to fail.
+
+**Attempt.** [A patch](k552-early-attempt.patch) lets it try to commit before any catch-up, which saves three. On one node, beside one session of inserts, the median DELETE of 20,000 rows took 25 ms instead of 48, without a mismatch.
+That is one run each on a machine whose load varied. It was not kept, because the ordering thread must then test all changes since the statement's start: 40,000 for each 100 ms at the full ingest. Its effect on the corrections' p99 must be measured first.

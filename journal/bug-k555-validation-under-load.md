@@ -27,8 +27,28 @@ At full scale, on disturbed machines, the validation took 11.6 s and the scans 2
 
 The profiles cover the first 4 s. A catch-up stages rows about as fast as the first evaluation, and the workers' sorting bounds both.
 
-**What remains.** A unique index or a rewrite writes every row to three replicas, so it cannot come within three times a scan. ADD FOREIGN KEY without NOT VALID, and a validation inside BEGIN, still catch up on one thread, at 250,000 to 600,000 insertions per second.
+**What remains.** A unique index or a rewrite writes every row to three replicas, so it cannot come within three times a scan. ADD FOREIGN KEY without NOT VALID, and a validation that follows another write of its transaction, still catch up on one thread, at 250,000 to 600,000 insertions per second.
 
 **Cost.** A validation that fails, or that meets other DDL, scans twice.
 
-**Tests.** `ConstraintValidationTest` and `CatchUpWorkTest.largeCatchUpValidatesOnlyTheKeysThatItStages`, which fail without their fixes. The planted bug is `validation-survives-ddl.patch`. `KnownScaleIssuesTest.validationOfAForeignKeyIgnoresUpdatesOfOtherColumns` shows the catch-up inside BEGIN, and is expected to fail.
+**Tests.** `ConstraintValidationTest` and `CatchUpWorkTest.largeCatchUpValidatesOnlyTheKeysThatItStages`, which fail without their fixes. The planted bug is `validation-survives-ddl.patch`. `KnownScaleIssuesTest.newForeignKeyIgnoresUpdatesOfOtherColumns` shows the catch-up of a new key, and is expected to fail.
+
+## Inside BEGIN, and new keys
+
+**A validation that is the first write of its transaction** now uses the count too. It cannot fall back to the ordinary check at COMMIT, where another plan means 40001, and unrelated DDL must not cause that.
+So a key that is NOT VALID has an id, from cluster version 0.6 on, and the count holds for as long as the key has that id. An older key has none, and is checked as before. The planted bug is `validation-ignores-key-id.patch`.
+
+**The check of a new key** is now a count of its orphans, for which workers send each referenced key of a page once. A COMMIT after 500,000 insertions, on one node and busy cores, three runs each:
+
+| Parents | Updates caught up, before; after | Seconds, before; after |
+|---|---|---|
+| 500 | 500,000; 25,000 to 39,000 | 0.6, 0.7, 1.0; 0.5, 0.6, 0.4 |
+| 500,000 | 500,000; 500,000 | 3.6, 3.9, 4.2; 4.5, 4.2, 4.1 |
+
+Distinct keys gain nothing, and may cost a tenth more.
+
+| Rejected, without being built | Why |
+|---|---|
+| Add the key as NOT VALID first, and drop it if the count fails | Meanwhile it would refuse writes and cascade deletions, for a statement that fails |
+| Count again at COMMIT if the catalog has changed | Frequent DDL would starve it |
+| Catch up on several threads | Without an index on the child's columns, which is usual under ingest, the join keeps its rows in the state of one thread |

@@ -69,3 +69,17 @@ All runs verified, and `freight` had no retry, refusal or unknown outcome. Each 
 - The median rate of the `dispatch` mix is 8% lower. The ranges overlap, and 3 s are too short to decide it.
 - **In the run with steal, the hold writers fell 2.5 s behind** after the sweep. Their median passed their interval of 10 ms, as [it did before](worker-priorities.md#problem) at such steal.
   No run of 0.5.0 had as much steal, so this run neither shows nor excludes a regression on a busy host.
+
+## Reads of views in the sweep
+
+A later pair of alternating runs, with 10 million shipments and [the same probe](worker-priorities-guarantee.patch), listed the slowest reads of views with their start in the sweep. The runs with steal are left out.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| The sweep, s; reads of views in it | 1.2, 1.2; 1,334, 1,369 | 0.23, 0.21; 284, 249 |
+| Their p99, ms | 12.8, 7.7 | 7.7, 7.1 |
+| The slowest, ms | 36, 41 | 14, 13 |
+| Its start before the end of the sweep, ms | 3, 6 | 0, 2 |
+
+In both releases the slowest reads are those that meet the sweep's commit, and they are of all three views. In 0.6.0 no read during the count took over 7 ms. A shorter sweep has the same few slow reads among fewer others,
+so they decide its p99. That is the likely cause of the difference above, which did not recur. We had suspected that the count's pages occupy the threads of short statements, and found no sign of it.

@@ -25,7 +25,7 @@ That lag did not recur on quieter machines, even before these changes: a rebuild
 |---|---|---|---|
 | 1 | Applying the log, and reads of up to 1,024 keys | Normal priority | None |
 | 2 | A statement's first 40 ms, catch-ups, longer key lists, small sorts and the sums of an expiry | Nice 2 | None |
-| 3 | Long scans with the sorts that they cause; builds | Nice 5 | `BulkThrottle`, one for scans and one for builds |
+| 3 | Long scans with the sorts that they cause; builds | Nice 5 | `BulkThrottle`, one each for queries, writes and builds |
 | 4 | Merges, flushes and checks | Nice 5 | [`BackgroundThrottle`](background-throttle.md) |
 
 Each class has threads or a share of its own, so none starves. Within classes 2 and 3, statements take turns page by page (`PageScheduler`).
@@ -33,7 +33,7 @@ Each class has threads or a share of its own, so none starves. Within classes 2 
 | Question | Choice | Rejected |
 |---|---|---|
 | What identifies a statement | The timestamp of its requests, and for a scan also its table and range. That needs no new message. First pages are never throttled | An id, which would work only from the next cluster version on. The timestamp alone, at which all queries of 50 ms would be one long statement while nothing is written |
-| The limit | What is idle below 60% of the machine. At least a sixteenth of the worker's processors and half of one, which grows fourfold in 90 s of use | A fixed share, which slows scans on an idle machine as soon as it serves 200 reads/s |
+| The limit | What is idle below 60% of the machine. At least [a guaranteed share](#a-larger-guarantee), which was half a processor in the results below | A fixed share, which slows scans on an idle machine as soon as it serves 200 reads/s |
 | What is charged | CPU time. Cold scans keep their parallel reads, and a machine that others saturate adds no pauses | Elapsed time, as for merges |
 | Where a scan pauses | After a page. A page that has waited for 1 s runs anyway | Inside it, where it holds memory and runs |
 | The sorts of a large write | They never pause, and its scan pauses for them | Pausing them, which moves their work to the commit, and so to the apply thread |
@@ -116,3 +116,34 @@ The detector still runs only with ten or more workers on other hosts, and does n
 
 An independent tester, a model, ran nodes with 2 processors on a saturated machine, once for each release. A scan of 500,000 rows beside small writes took 6.6 s instead of 1.1 s on 0.5.0, and 18.9 s instead of 2.6 s beside a large UPDATE too.
 The guaranteed minimum is probably too low for small nodes. It found no wrong answer.
+
+## A larger guarantee
+
+Three things changed. A worker of up to 8 processors now guarantees 1.5 of them to long scans, and 1 each to large writes and to builds; a larger one has the same shares. Lasting demand raises each to 2, as before.
+Writes have their own threads and throttle, because a query used to pause for up to 3 s of an UPDATE's sorts.
+
+`freight` ran at the rates of test scale on nine nodes and 32 vCPUs, with 10 million shipments. [A probe](worker-priorities-guarantee.patch) switched the guarantee within a run, in rotating order, and those runs alternated with 0.5.0.
+The first run of each had a steal of 8 cores, with an undisturbed p99 of 24 and 107 ms, and is left out. In the others steal was under 0.04 cores, and that p99 7 to 12 ms.
+
+| Seconds; correction p99 in ms | 0.5.0 | Guarantee of 0.5 | Of 1 | Of 2 |
+|---|---|---|---|---|
+| Two scans in a row | 1.9, 1.6; 16, 10 | 3.7, 3.4; 8, 8 | 3.3, 3.5; 9, 8 | 2.0, 1.9; 15, 10 |
+| Four at once | 2.3, 2.0; 49, 45 | 6.5, 6.7; 15, 8 | 5.1, 6.2; 8, 8 | 2.9, 3.6; 32, 15 |
+| UPDATE of 2.5 million rows | 2.3, 1.9; 18, 13 | 2.9, 3.3; 9, 12 | 2.5, 2.2; 14, 11 | 2.3, 2.3; 14, 13 |
+| `freight`'s UPDATE of 5 million | 9.5, 6.8; 20, 14 | | 7.9, 7.2; 16, 15 | |
+| The hold writers' p99 in it | 24, 14 | | 17, 15 | |
+| The p99 while an index starts to build | 110, 95 | 32, 46 | 41, 48 | 78, 126 |
+
+With 1, a write takes as long as in 0.5.0. Scans gain little from it, because the idle processors already gave them about that much. With 2 they are nearly as fast as without a limit, but four of them double the p99 or more.
+**The chosen 1.5 lies between two measured values, and was not run on this machine.** Nor was the duration of a build measured: the query that should have waited for the index scanned the table instead.
+
+One node with 2 processors of a busy machine, beside 1,200 updates and reads per second, two alternating runs:
+
+| Seconds | 0.5.0 | 8210ae53 | Now |
+|---|---|---|---|
+| A scan of a million rows, twice | 3.4, 3.5; 3.2, 2.7 | 5.7, 6.0; 6.4, 6.1 | 4.4, 3.7; 4.0, 3.4 |
+| The same beside a large UPDATE | 5.4; 6.1 | 9.4; 10.6 | 7.7; 6.4 |
+
+Three such nodes on three cores showed no difference between the builds, so the tester's factor of 6 was not reproduced.
+
+**Not built.** Pages beyond the limit could run under `SCHED_IDLE`. A thread that starves there also delays every safepoint of its JVM.

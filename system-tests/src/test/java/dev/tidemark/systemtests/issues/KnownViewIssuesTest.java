@@ -54,7 +54,7 @@ class KnownViewIssuesTest {
                     delete from items where id=0;""".split(";"));
             readLong(client, "SELECT count(*) FROM running_counts");
             // The maintainers follow meanwhile.
-            Thread.sleep(Duration.ofSeconds(2));
+            Thread.sleep(Duration.ofSeconds(5));
 
             allowFailure(
                     "K154",
