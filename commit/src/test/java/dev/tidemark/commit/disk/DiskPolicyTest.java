@@ -2,8 +2,12 @@ package dev.tidemark.commit.disk;
 
 import static dev.tidemark.commit.disk.TestDisks.GIB;
 import static dev.tidemark.commit.disk.TestDisks.MIB;
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.commit.format.Topology;
+import dev.tidemark.transport.NodeAddress;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +65,27 @@ class DiskPolicyTest {
         assertThat(computeLimits(false, 0, 5 * GIB, 100 * MIB).refusesGrowth()).isTrue();
         // With node 3 down, both others are needed.
         assertThat(computeLimits(false, 0, 5 * GIB).refusesGrowth()).isTrue();
+    }
+
+    @Test
+    void oneFullWorkerOfFiveRefusesNothingWithFiveLogReplicas() throws Exception {
+        Map<Integer, Topology.Node> nodes = new TreeMap<>();
+        Map<Integer, DiskReport> reports = new TreeMap<>();
+        for (int id = 1; id <= 5; id++) {
+            nodes.put(id, new Topology.Node(id, new NodeAddress("node", id), EnumSet.allOf(Topology.Role.class)));
+            reports.put(
+                    id,
+                    TestDisks.createReport(
+                            "disk " + id,
+                            100 * GIB,
+                            id == 1 ? 0 : 50 * GIB,
+                            TestDisks.createUsage(1, 0, 0, HistoryUsage.EMPTY)));
+        }
+        Topology topology = new Topology(1, nodes, List.of(List.of(1, 2, 3), List.of(3, 4, 5)));
+
+        DiskLimits limits = new DiskPolicy(topology, reports).computeLimits(0, 1, false);
+
+        expectFailure("K1013", () -> assertThat(limits.refusesGrowth()).isFalse());
     }
 
     @Test
