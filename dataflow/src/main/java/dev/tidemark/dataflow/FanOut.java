@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 /**
  * The work of one catch-up for those join keys at which a few retracted rows of {@code joinInput} had many matches.
  *
- * @param matchCount the matches, which were all joined again
+ * @param matchCount the matches, which were all joined again, or 0 if the keys are those for which thresholds made the join skip matches
  * @param newKeyMatchCount those of them whose join key had no fan-out in an earlier catch-up
  * @param selectorsByTableId for each table below the input, selects at least the rows that affect a join key with a fan-out so far
  */

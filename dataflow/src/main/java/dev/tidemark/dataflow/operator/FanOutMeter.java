@@ -39,6 +39,8 @@ final class FanOutMeter {
 
     private final Int2LongOpenHashMap matchCounts = new Int2LongOpenHashMap(0);
     private final IntSet fanOutKeyHashes = new IntOpenHashSet(0);
+    private final IntSet thresholdKeyHashes = new IntOpenHashSet(0);
+    private boolean hasSkippedMatches;
 
     /** The meter counts nothing unless {@code isEnabled}. */
     FanOutMeter(boolean isEnabled) {
@@ -55,6 +57,16 @@ final class FanOutMeter {
     void countMatches(@Nullable Bytes key, long count) {
         if (key != null && retractionCounts.containsKey(key.hashCode())) {
             matchCounts.addTo(key.hashCode(), count);
+        }
+    }
+
+    /** Notes that {@link JoinThresholds} have selected the matches of the changes of {@code key}, so that its counts omit the others. */
+    void recordSkippedMatches(Bytes key) {
+        if (retractionCounts.containsKey(key.hashCode())) {
+            hasSkippedMatches = true;
+            if (thresholdKeyHashes.size() < maxKeyCount) {
+                thresholdKeyHashes.add(key.hashCode());
+            }
         }
     }
 
@@ -76,12 +88,21 @@ final class FanOutMeter {
         matchCounts.clear();
         if (matchCount > 0) {
             environment.reportFanOut(new FanOut(
-                    input, matchCount, newKeyMatchCount, createSelectors(input, keys, environment.getContext())));
+                    input,
+                    matchCount,
+                    newKeyMatchCount,
+                    createSelectors(input, keys, fanOutKeyHashes, environment.getContext())));
+        }
+        if (hasSkippedMatches) {
+            hasSkippedMatches = false;
+            environment.reportFanOut(new FanOut(
+                    input, 0, 0, createSelectors(input, keys, thresholdKeyHashes, environment.getContext())));
         }
     }
 
-    private Map<Integer, Predicate<Row>> createSelectors(Plan input, JoinKeys keys, StatementContext context) {
-        Predicate<Row> hasFanOutKey = createKeySelector(input, keys.columns());
+    private static Map<Integer, Predicate<Row>> createSelectors(
+            Plan input, JoinKeys keys, IntSet keyHashes, StatementContext context) {
+        Predicate<Row> hasFanOutKey = createKeySelector(input, keys.columns(), keyHashes);
         Map<Integer, Predicate<Row>> selectors = new TreeMap<>();
         Plans.visitNodes(input, node -> {
             if (node instanceof Plan.Scan scan) {
@@ -92,20 +113,21 @@ final class FanOutMeter {
     }
 
     /** Selects all rows, unless {@code plan} only filters and projects a table, of which {@code keyColumns} are copies. */
-    private Predicate<Row> createKeySelector(Plan plan, List<Integer> keyColumns) {
+    private static Predicate<Row> createKeySelector(Plan plan, List<Integer> keyColumns, IntSet keyHashes) {
         if (keyColumns.contains(-1)) {
             return _ -> true;
         }
         return switch (plan) {
             case Plan.Scan _ ->
-                row -> fanOutKeyHashes.contains(
+                row -> keyHashes.contains(
                         KeyCodec.encodeColumns(row, keyColumns).hashCode());
             case Plan.Filter _, Plan.Project _ ->
                 createKeySelector(
                         Plans.getInputs(plan).getFirst(),
                         keyColumns.stream()
                                 .map(column -> Plans.findInputColumn(plan, column))
-                                .toList());
+                                .toList(),
+                        keyHashes);
             default -> _ -> true;
         };
     }

@@ -155,6 +155,7 @@ final class JoinOperator implements Operator {
                 rangesByKey.put(key, ranges);
                 replacements.put(key, bucket.getEntries());
                 bucket.getEntries().forEach(update -> keepLeftRow(key, update));
+                leftFanOut.recordSkippedMatches(key);
             }
         });
         UpdateCursor remaining = Cursors.fromIterator(Iterators.concat(otherChanges.iterator(), changes));
@@ -544,6 +545,7 @@ final class JoinOperator implements Operator {
                         operands.findAffectedRanges(key, slice.changes().getBucket(key));
                 if (ranges != null) {
                     rangesByKey.put(key, ranges);
+                    rightFanOut.recordSkippedMatches(key);
                 }
             }
             return Cursors.concatenate(List.of(

@@ -377,7 +377,9 @@ final class CommitRound {
                 .observeCommit(
                         mismatch.timestamp(), liveTransaction.getCatalog().version());
         long catchUpNanos = cluster.platform().getNanos() - catchUpStartNanos - callNanos;
-        if (mayLeaseRows(catchUpNanos) && lease.reviseLease(mismatch.timestamp(), catchUpNanos)) {
+        if (mayLeaseRows(catchUpNanos)
+                && findLeasableFanOut() instanceof JoinFanOut fanOut
+                && lease.reviseLease(fanOut, mismatch.timestamp(), catchUpNanos)) {
             catchUpToLatestSnapshot();
         } else if (mismatch.retryDelayMicros() == 0) {
             startCatchUp();
@@ -413,8 +415,12 @@ final class CommitRound {
         return !changesCatalog()
                 && state.getOptions().leaseWaitRunner() != null
                 && !liveTransaction.isSmall()
-                && !ReservationPolicy.fitsReservation(catchUpNanos)
-                && evaluator.findFanOut() != null;
+                && !ReservationPolicy.fitsReservation(catchUpNanos);
+    }
+
+    /** Skipped matches cost no time, so a lease of their joined rows delays other writers only once the catch-ups have stopped converging. */
+    private @Nullable JoinFanOut findLeasableFanOut() {
+        return evaluator.findFanOut(reservations.isHalfExhausted());
     }
 
     /** Each wait takes about a second at most, so that a transaction with many updates stays close to the end of the log. */
@@ -446,7 +452,7 @@ final class CommitRound {
     /** Returns whether the duration of the last catch-up did not depend on its updates. */
     private boolean wasCatchUpShort() {
         return state.getSource().getChangeCount() - earlierChangeCount <= CAUGHT_UP_UPDATE_COUNT
-                && (RequestBuilder.isLinear(liveTransaction) || evaluator.findFanOut() == null);
+                && (RequestBuilder.isLinear(liveTransaction) || evaluator.findFanOut(false) == null);
     }
 
     private void startCatchUp() {

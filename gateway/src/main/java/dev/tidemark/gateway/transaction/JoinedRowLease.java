@@ -81,14 +81,13 @@ final class JoinedRowLease implements AutoCloseable {
     /**
      * Takes, extends or ends the lease, according to the changes between the evaluator's timestamp and {@code timestamp}.
      *
-     * @param catchUpNanos the duration of the last catch-up, which had a {@linkplain StepEvaluator#findFanOut fan-out}
+     * @param catchUpNanos the duration of the last catch-up, which had {@code fanOut}
      * @return whether it has taken the lease, which then holds from the latest snapshot on
      */
-    boolean reviseLease(long timestamp, long catchUpNanos) {
+    boolean reviseLease(JoinFanOut fanOut, long timestamp, long catchUpNanos) {
         if (keyBytes > MAX_KEY_BYTES || (renewal == null && leaseCount == MAX_LEASE_COUNT)) {
             return false;
         }
-        JoinFanOut fanOut = Objects.requireNonNull(evaluator.findFanOut());
         Set<RowKey> changedKeys = readChangedKeys(fanOut, timestamp);
         Set<RowKey> newKeys = Sets.difference(changedKeys, collectedKeys).immutableCopy();
         collectedKeys.addAll(newKeys);

@@ -128,6 +128,11 @@ final class ReservationPolicy {
         }
     }
 
+    /** Returns whether the round has had half of the slow catch-ups after which it {@linkplain #isExhausted must fail}. */
+    boolean isHalfExhausted() {
+        return slowCount >= MAX_SLOW_COUNT / 2;
+    }
+
     /** Returns whether the round has had so many reservations or slow catch-ups that it must fail. */
     boolean isExhausted() {
         return grantedCount > MAX_GRANTED_COUNT || (hasOutlastedReservation && slowCount >= MAX_SLOW_COUNT);

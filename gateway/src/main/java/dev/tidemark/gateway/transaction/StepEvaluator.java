@@ -79,11 +79,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     /** The tables of all those updates, including the ones of removed statements, which cancel each other. */
     private final IntSet stagedTableIds = new IntArraySet();
 
-    /** Absent unless a join has reported one in the last catch-up. */
-    private @Nullable JoinFanOut fanOut;
-
-    /** The number of updates that the transaction had read before the last catch-up. */
-    private long earlierChangeCount;
+    private final CatchUpFanOuts fanOuts = new CatchUpFanOuts();
 
     private CatalogDependencies dependencies = new CatalogDependencies();
     private CatalogReads catalogReads;
@@ -352,8 +348,7 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
     /** Catches up to {@code timestamp}, at which the catalog is unchanged. */
     void moveTo(long timestamp) {
         if (timestamp > liveTransaction.getTimestamp()) {
-            fanOut = null;
-            earlierChangeCount = state.getSource().getChangeCount();
+            fanOuts.startCatchUp(state.getSource().getChangeCount());
             try {
                 prefetchUnchangedTables(timestamp);
                 liveTransaction.advanceTimestamp(timestamp);
@@ -385,18 +380,13 @@ final class StepEvaluator implements TransactionHost, AutoCloseable {
 
     @Override
     public void reportFanOut(FanOut input) {
-        if (fanOut == null) {
-            fanOut = new JoinFanOut();
-        }
-        fanOut.addInput(input, liveTransaction.getCatalog());
+        fanOuts.addInput(input, liveTransaction.getCatalog());
     }
 
-    /** Returns null unless the last catch-up has joined more unchanged rows again than it has read updates. */
+    /** See {@link CatchUpFanOuts#findFanOut}. */
     @Nullable
-    JoinFanOut findFanOut() {
-        return fanOut != null && fanOut.getMatchCount() > state.getSource().getChangeCount() - earlierChangeCount
-                ? fanOut
-                : null;
+    JoinFanOut findFanOut(boolean includesSkippedMatches) {
+        return fanOuts.findFanOut(state.getSource().getChangeCount(), includesSkippedMatches);
     }
 
     /** Returns whether a statement that has not been evaluated has streamed input. */

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sweep stores a joined value that others keep updating, and each of its catch-ups outlasts a reservation, in simulated time. */
@@ -96,6 +97,25 @@ class JoinedRowLeaseTest {
         runClient("sweeper", client -> sweep.complete(client.executeWrite(sql)));
 
         assertThat(sweep.join().error()).isNull();
+        assertThat(cluster.getLeasedKeys()).containsExactly(KeyCodec.encode(1L));
+    }
+
+    /** Thresholds let each catch-up skip the matches, but one read of the slow workers outlasts a reservation. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            3 | 1  | DELETE FROM audit USING accounts WHERE accounts.id = audit.branch AND least(audit.balance, accounts.balance) = -1
+            1 | 40 | DELETE FROM audit USING accounts WHERE accounts.id = audit.branch AND audit.balance < accounts.balance
+            6 | 40 | UPDATE audit SET balance = 0 WHERE balance < (SELECT balance FROM accounts WHERE id = 1)
+            """)
+    void sweepWithAThresholdTakesALeaseAsALastResort(long seed, long expectedRowCount, String sql) {
+        createCluster(seed);
+        startIncrements(_ -> {});
+
+        runClient("sweeper", client -> sweep.complete(client.executeWrite(sql)));
+
+        assertThat(sweep.join().error()).isNull();
+        assertThat(sweep.join().results().getFirst().rowCount()).isEqualTo(expectedRowCount);
+        assertThat(sweep.join().statistics().attemptCount()).isGreaterThan(6);
         assertThat(cluster.getLeasedKeys()).containsExactly(KeyCodec.encode(1L));
     }
 

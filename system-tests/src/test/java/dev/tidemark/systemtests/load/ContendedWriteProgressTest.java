@@ -45,6 +45,7 @@ class ContendedWriteProgressTest extends SingleNodeFixture {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "DELETE FROM events USING depots WHERE depots.id = depot AND extract(epoch FROM scanned_at - created_at) > 86400",
                 "DELETE FROM events USING depots WHERE depots.id = depot AND extract(epoch FROM scanned_at - created_at) / 3600 > 24",
                 "UPDATE events SET created_at = scanned_at FROM depots WHERE depots.id = depot"
             })
