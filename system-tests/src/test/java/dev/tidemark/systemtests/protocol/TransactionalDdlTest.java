@@ -244,6 +244,9 @@ class TransactionalDdlTest extends ProtocolFixture {
                 "INSERT INTO bays VALUES (2), (3)",
                 "SAVEPOINT a");
         assertThat(client.runQuery("ALTER TABLE bays DROP CONSTRAINT fk")).isEqualTo("E(55006) Z(E)");
+        runAll(client, "ROLLBACK TO a");
+        assertThat(client.runQuery("ALTER TABLE docks ADD token uuid DEFAULT gen_random_uuid()"))
+                .isEqualTo("E(55006) Z(E)");
 
         runAll(
                 client,
