@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.protocol;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -137,6 +138,19 @@ class CommitPipelineTest extends ProtocolFixture {
         } finally {
             observer.runQuery("DROP TABLE berths");
         }
+    }
+
+    @Test
+    void deferredViolationWithoutASavepointFailsTheCommit() throws Exception {
+        observer.runQuery(
+                "DROP TABLE IF EXISTS berths; CREATE TABLE berths (owner_id bigint REFERENCES t INITIALLY DEFERRED)");
+        client.runQuery("ROLLBACK; SET tidemark.pipeline_mode = 'atomic'");
+        String response = client.runPipeline("BEGIN", "INSERT INTO berths VALUES (-7)", "COMMIT");
+        client.runQuery("ROLLBACK");
+        observer.runQuery("DROP TABLE berths");
+
+        assertThat(response).contains("E(23503)");
+        expectFailure("K1183", () -> assertThat(response).endsWith("C(INSERT 0 1) E(23503) Z(I)"));
     }
 
     @ParameterizedTest
