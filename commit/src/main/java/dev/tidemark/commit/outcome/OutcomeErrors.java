@@ -13,7 +13,7 @@ public final class OutcomeErrors {
     /** A reason for {@link #createResultsUnavailable}. */
     public static final String VALUES_NOT_RETAINED = "the values that this statement returned are not retained";
 
-    private static final String COMMITTED_PREFIX = "It has committed only writes 1 to ";
+    private static final String COMMITTED_PREFIX = "the request id has committed only the writes before statement ";
 
     private OutcomeErrors() {}
 
@@ -83,26 +83,40 @@ public final class OutcomeErrors {
                         "A request has taken effect under this id. If this was its resubmission, do not send it again under a new id. Give an unrelated request its own id.");
     }
 
-    /** Returns the TM002 of a transaction that repeats all {@code writeCount} writes of {@code outcome}, and then has another one. */
-    public static SqlError createFurtherWrite(Outcome outcome, int writeCount) {
-        return createOtherStatements(outcome).withDetail(COMMITTED_PREFIX + writeCount + " of this transaction.");
+    /**
+     * Returns the TM002 of a transaction that repeats all writes of {@code outcome}, and continues.
+     *
+     * @param seed that of its first further write or, if {@code isCommitted}, of the DDL statement that is all of {@code outcome}
+     */
+    public static SqlError createFurtherWrite(Outcome outcome, long seed, boolean isCommitted) {
+        return createOtherStatements(outcome).withDetail(describePrefix(seed, isCommitted));
     }
 
-    /**
-     * Returns TM004 if {@code error} is one of {@link #createFurtherWrite}, and otherwise {@code error}. Outside a block, a driver's Sync
-     * may have committed a prefix of the request, and TM002 would make its client take the rest for committed.
-     */
-    public static SqlError convertFurtherWrite(SqlError error) {
-        if (error.state() != SqlState.REQUEST_COMMITTED_WITH_OTHER_STATEMENTS
-                || !(error.detail() instanceof String detail && detail.startsWith(COMMITTED_PREFIX))) {
-            return error;
-        }
+    /** Returns whether {@code error} is that of {@link #createFurtherWrite} with these arguments. */
+    public static boolean isFurtherWrite(SqlError error, long seed, boolean isCommitted) {
+        return error.state() == SqlState.REQUEST_COMMITTED_WITH_OTHER_STATEMENTS
+                && describePrefix(seed, isCommitted).equals(error.detail());
+    }
+
+    private static String describePrefix(long seed, boolean isCommitted) {
+        return "It has committed only the writes %s the execution %x."
+                .formatted(isCommitted ? "up to" : "before", seed);
+    }
+
+    /** Returns the TM004 of a pipeline of which a driver's Sync may have committed a prefix. TM002 would make its client take the rest for committed. */
+    public static SqlError createCommittedPrefix(int nextStatementNumber) {
         return SqlError.of(
                         SqlState.REST_OF_PIPELINE_FENCED,
-                        "the request id has committed only writes 1 to " + detail.substring(COMMITTED_PREFIX.length())
-                                + " The later ones have not run")
+                        COMMITTED_PREFIX + nextStatementNumber
+                                + " of this pipeline; that statement and all later ones have not run")
                 .withHint(
-                        "A driver may have sent Sync within the request. Send the later writes under a new request id.");
+                        "A driver may have sent Sync within the request. Send it from statement %d on under a new request id."
+                                .formatted(nextStatementNumber));
+    }
+
+    public static boolean isCommittedPrefix(SqlError error) {
+        return error.state() == SqlState.REST_OF_PIPELINE_FENCED
+                && error.message().startsWith(COMMITTED_PREFIX);
     }
 
     /** {@code reason} completes a sentence that starts with "but". */

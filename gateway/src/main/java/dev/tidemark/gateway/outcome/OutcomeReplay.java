@@ -19,8 +19,6 @@ import dev.tidemark.gateway.statement.Results;
 import dev.tidemark.gateway.statement.Statement;
 import dev.tidemark.gateway.statement.StatementResult;
 import dev.tidemark.gateway.statement.TransactionStart;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,8 +50,8 @@ public final class OutcomeReplay {
     /** The outputs whose statements now have other column names, or none. */
     private final Set<StatementOutput> renamedOutputs = Sets.newIdentityHashSet();
 
-    /** The seed of each committed write that has been repeated. The parts of one statement share theirs. */
-    private final LongSet writeSeeds = new LongOpenHashSet(0);
+    /** The seed of the last committed write that has been repeated. The parts of one statement share theirs. */
+    private @Nullable Long lastWriteSeed;
 
     /** The index of the next output. */
     private int outputIndex;
@@ -361,7 +359,7 @@ public final class OutcomeReplay {
 
     private StatementOutput replayUnorderedWrite(Statement statement, LiveStatement planned) {
         if (unorderedWrites.isEmpty()) {
-            throw createWriteMismatch();
+            throw createWriteMismatch(statement);
         }
         long digest = resolveDigest(statement);
         long textDigest =
@@ -372,7 +370,7 @@ public final class OutcomeReplay {
                     unorderedWrites, write -> write.errorState() != null && write.digest() == textDigest);
         }
         if (index < 0) {
-            throw createWriteMismatch();
+            throw createWriteMismatch(statement);
         }
         return replayWriteOfOtherBlock(unorderedWrites.remove(index), statement, planned);
     }
@@ -417,7 +415,7 @@ public final class OutcomeReplay {
             renamedOutputs.add(output);
         }
         if (!output.isQuery()) {
-            writeSeeds.add(statement.context().seed());
+            lastWriteSeed = statement.context().seed();
         }
         answeredIndexes.add(index);
         outputIndex = index + 1;
@@ -502,9 +500,19 @@ public final class OutcomeReplay {
     }
 
     /** Returns the error of a write that matches none of the outcome. */
-    private SqlException createWriteMismatch() {
-        return outputIndex == outcome.outputs().size() && !writeSeeds.isEmpty() && outcome.signature() != null
-                ? OutcomeErrors.createFurtherWrite(outcome, writeSeeds.size()).toException()
+    private SqlException createWriteMismatch(Statement write) {
+        if (!(outcome.signature() instanceof OutcomeSignature signature)) {
+            return createMismatch();
+        }
+        long seed = write.context().seed();
+        boolean isLastWrite = lastWriteSeed instanceof Long lastSeed && lastSeed == seed;
+        // DDL that has committed alone has one digest for any number of outputs, but parts like a write in a longer
+        // transaction.
+        boolean isCommitted = signature.digests().getLength() == Long.BYTES
+                && signature.hasDigest(0, resolveDigest(write))
+                && (outcome.outputs().isEmpty() || isLastWrite);
+        return isCommitted || (outputIndex == outcome.outputs().size() && lastWriteSeed != null && !isLastWrite)
+                ? OutcomeErrors.createFurtherWrite(outcome, seed, isCommitted).toException()
                 : createMismatch();
     }
 

@@ -140,9 +140,6 @@ public final class RequestErrors {
     /** Returns what the client receives for {@code error}, the first of its pipeline, and ends a deferred one. The queue must be answered. */
     SqlError convertError(SqlError error) {
         SqlError firstError = explainDefinitionError(error);
-        if (!settings.getRequestScope().isIdOfOpenBlock()) {
-            firstError = OutcomeErrors.convertFurtherWrite(firstError);
-        }
         SqlError deferred = deferredError.getError();
         if (deferred != null && runner.isTransactionUnanswered()) {
             runner.getTransaction().fail(deferred);
@@ -162,7 +159,8 @@ public final class RequestErrors {
             // The code of a fence would tell a driver that nothing was written under the id.
             firstError = OutcomeErrors.createRestFenced(firstError);
         }
-        return firstError.equals(deferred) && !machine.isInTransactionBlock()
+        return (firstError.equals(deferred) && !machine.isInTransactionBlock())
+                        || OutcomeErrors.isCommittedPrefix(firstError)
                 ? firstError
                 : history.annotateError(firstError);
     }

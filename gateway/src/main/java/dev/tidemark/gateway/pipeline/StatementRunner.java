@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.pipeline;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.commit.outcome.OutcomeErrors;
 import dev.tidemark.commit.outcome.OutcomeSignature;
 import dev.tidemark.commit.outcome.TransactionId;
 import dev.tidemark.core.SqlError;
@@ -143,7 +144,9 @@ final class StatementRunner {
                 result = evaluateQueued(statements, index, options);
             } catch (SqlException e) {
                 recordTransientFailure(queued, e.getError());
-                throw e;
+                throw findCommittedPrefix(e.getError(), List.of(queued)) instanceof SqlError prefix
+                        ? prefix.toException()
+                        : e;
             }
             if (queued.kind() == StatementKind.QUERY) {
                 reportUnavailableQuery(result);
@@ -286,8 +289,9 @@ final class StatementRunner {
             notices.add(new PendingNotice(lastNumber, timestamp));
         }
         recordErrorTimestamp(report);
-        SqlError error = report.error();
         List<QueuedStatement> statements = queue.getPrefix(count);
+        SqlError error =
+                findCommittedPrefix(report.error(), statements) instanceof SqlError prefix ? prefix : report.error();
 
         SqlError bufferedError = unconfirmedError != null ? unconfirmedError : round.findUnavailableBufferedResult();
         if (error != null && error.state() == SqlState.QUERY_CANCELED) {
@@ -315,6 +319,22 @@ final class StatementRunner {
             throw error.toException();
         }
         deferError(bufferedError);
+    }
+
+    /** Returns TM004 if {@code error} says that the outcome of the request id ends at one of {@code statements}, and no COMMIT has delimited it. */
+    private @Nullable SqlError findCommittedPrefix(@Nullable SqlError error, List<QueuedStatement> statements) {
+        if (error == null || resources.settings().getRequestScope().isIdOfOpenBlock()) {
+            return null;
+        }
+        for (QueuedStatement queued : statements) {
+            long seed = queued.parts().getLast().context().seed();
+            if (OutcomeErrors.isFurtherWrite(error, seed, false)) {
+                return OutcomeErrors.createCommittedPrefix(queued.number());
+            } else if (OutcomeErrors.isFurtherWrite(error, seed, true)) {
+                return OutcomeErrors.createCommittedPrefix(queued.number() + 1);
+            }
+        }
+        return null;
     }
 
     void recordErrorTimestamp(CommitReport report) {

@@ -1,5 +1,6 @@
 package dev.tidemark.systemtests.protocol;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -61,6 +62,8 @@ class ResubmissionTest extends ProtocolFixture {
             split  | INSERT INTO t VALUES (1, 0)                | BEGIN; INSERT INTO t VALUES (3, 0); COMMIT
             atomic | UPDATE t SET v = 1 RETURNING v             | DELETE FROM t
             atomic | CREATE TABLE receipts AS TABLE t           | DELETE FROM t
+            split  | INSERT INTO t SELECT 1, 0 FROM t           | INSERT INTO t VALUES (3, 0)
+            atomic | SET CONSTRAINTS ALL DEFERRED               | INSERT INTO t VALUES (3, 0)
             """)
     void neverReportsARequestAsCommittedThatADriverHasSplit(String mode, String firstWrite, String rest) {
         client.runQuery("SET tidemark.pipeline_mode = " + mode);
@@ -69,11 +72,38 @@ class ResubmissionTest extends ProtocolFixture {
         String table = readTable();
 
         assertThat(client.runQuery(prefix + ";" + rest)).contains("E(TM004)");
-        assertThat(client.getLastMessage()).contains("only writes 1 to 2 of this transaction");
+        assertThat(client.getLastMessage())
+                .contains("only the writes before statement " + (rest.startsWith("BEGIN") ? 5 : 4) + " of")
+                .doesNotContain("skipped");
         client.runQuery("ROLLBACK");
         assertThat(client.runQuery(setId + ";" + firstWrite + ";" + formatInsert(4) + ";" + rest))
                 .contains("E(TM002)");
         assertThat(readTable()).isEqualTo(table);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"CREATE TABLE drafts (id int)", "CREATE TABLE copies AS TABLE t", "COMMENT ON TABLE t IS 'split'"
+            })
+    void neverReportsARequestAsCommittedThatADriverHasSplitAfterItsDdl(String ddl) {
+        client.runQuery(ATOMIC_MODE);
+        assertThat(client.runPipeline(setId, ddl)).doesNotContain("SET) E(");
+
+        assertThat(client.runPipeline(setId, ddl, formatInsert(1))).endsWith("E(TM004) Z(I)");
+        assertThat(client.getLastMessage()).contains("only the writes before statement 3 of");
+        assertThat(readTable()).isEqualTo("0=0");
+    }
+
+    /** The session call needs the earlier result, so the server must report the error before it has seen the last write. */
+    @Test
+    void neverReportsASplitRequestAsCommittedBeforeItsLastWrite() throws Exception {
+        client.runQuery(ATOMIC_MODE);
+        String prefix = setId + ";" + LARGE_INCREMENT + "; SELECT pg_advisory_xact_lock(1)";
+        assertThat(client.runQuery(prefix)).endsWith("C(SELECT 1) Z(I)");
+
+        String response = client.runQuery(prefix + ";" + formatInsert(1));
+
+        expectFailure("K1180", () -> assertThat(response).contains("E(TM004)"));
     }
 
     @Test
