@@ -11,6 +11,9 @@ Comparisons failed before the change for [K58](bug-k58-delete-relative-to-maximu
 
 **Rejected unbuilt.** A lease after the second slow catch-up would delay the joined row's writers whenever a sweep is slow for another reason, although it converges.
 
+**A mistake in the first version.** It removed the fan-out from a condition that also ends the initial catch-ups, so every large write ended them after the first slow one.
+Another developer, a model, found that by reading; none of the tests that were run did. Both callers now use `findLeasableFanOut`.
+
 **Cost.** Such a write commits at its eighth attempt, where `least` used to need three. Its lease delays the writers of the joined rows.
 
 **Test.** `JoinedRowLeaseTest.sweepWithAThresholdTakesALeaseAsALastResort`, whose three cases get 40001 without the fix.

@@ -205,7 +205,7 @@ final class CommitRound {
             hasCaughtUp = liveTransaction.getError() != null
                     || durationNanos < CAUGHT_UP_NANOS
                     || wasCatchUpShort()
-                    || mayLeaseRows(durationNanos)
+                    || findLeasableFanOut(durationNanos) != null
                     || durationNanos >= previousDurationNanos
                     || count == MAX_INITIAL_CATCH_UP_COUNT;
             previousDurationNanos = durationNanos;
@@ -377,8 +377,7 @@ final class CommitRound {
                 .observeCommit(
                         mismatch.timestamp(), liveTransaction.getCatalog().version());
         long catchUpNanos = cluster.platform().getNanos() - catchUpStartNanos - callNanos;
-        if (mayLeaseRows(catchUpNanos)
-                && findLeasableFanOut() instanceof JoinFanOut fanOut
+        if (findLeasableFanOut(catchUpNanos) instanceof JoinFanOut fanOut
                 && lease.reviseLease(fanOut, mismatch.timestamp(), catchUpNanos)) {
             catchUpToLatestSnapshot();
         } else if (mismatch.retryDelayMicros() == 0) {
@@ -410,17 +409,16 @@ final class CommitRound {
         catchUpToLatestSnapshot();
     }
 
-    /** DDL delays no write, so it takes no lease. */
-    private boolean mayLeaseRows(long catchUpNanos) {
-        return !changesCatalog()
+    /**
+     * Returns the fan-out of the last catch-up, or null if it may cause no lease. DDL delays no write, so it takes none. Skipped matches cost
+     * no time, so they count only once the catch-ups have stopped converging.
+     */
+    private @Nullable JoinFanOut findLeasableFanOut(long catchUpNanos) {
+        boolean mayLeaseRows = !changesCatalog()
                 && state.getOptions().leaseWaitRunner() != null
                 && !liveTransaction.isSmall()
                 && !ReservationPolicy.fitsReservation(catchUpNanos);
-    }
-
-    /** Skipped matches cost no time, so a lease of their joined rows delays other writers only once the catch-ups have stopped converging. */
-    private @Nullable JoinFanOut findLeasableFanOut() {
-        return evaluator.findFanOut(reservations.isHalfExhausted());
+        return mayLeaseRows ? evaluator.findFanOut(reservations.isHalfExhausted()) : null;
     }
 
     /** Each wait takes about a second at most, so that a transaction with many updates stays close to the end of the log. */
