@@ -14,6 +14,8 @@
 | The unknown zone of `date_trunc` of infinity | The binder adds a check, from existing operators, if the value reads no column |
 | `"char"` | A byte above 127 is stored as its octal escape, so every function and every release prints it alike. From cluster version 6 on, casts use the new function `$char`, and the raise plans the views with the old cast again |
 
+[K1182](bug-k1182-cast-to-char-differs-after-raise.md) has undone the change of `"char"`.
+
 **Not chosen.** New identifiers for the first two would have made every stored index on `due::date` or `date_trunc` differ from new queries and conflict targets.
 
 **Cost.** Such a `"char"` sorts as its escape, so before the lowercase letters.

@@ -4,7 +4,7 @@
 
 **Cause.** The raise retired no name, because earlier upgrades had stopped the cluster.
 
-**Fix.** The raise records its timestamp for each view whose plan it changes, and once for all SQL that version 6 has revised: grouping sets, floating-point frame sums, `ntile` and casts to `"char"`.
+**Fix.** The raise records its timestamp for each view whose plan it changes, and once for all SQL that version 6 has revised: grouping sets, floating-point frame sums and `ntile`.
 A resumption from before it gets 72000, and a running subscription to such a query ends. `AS OF` still reads before the raise.
 The binder's fixes of grouping sets need no cluster version, so below version 6 a query that has any does not resume.
 

@@ -17,5 +17,6 @@
 **Failed attempt.** Changing only the output left stored values as they were, but `ValueFormatsTest` showed that a value then differed from its own text. A stored non-ASCII `"char"` of an earlier release equals new input only after a cast to `text` and back.
 
 The fixes of dates, `date_trunc` and `"char"` changed stored plans, so [K1140](bug-k1140-casts-changed-under-old-identifiers.md) replaced them.
+That of `"char"` was then [undone](bug-k1182-cast-to-char-differs-after-raise.md), so this difference is open.
 
 **Test.** `invalid-input.sql` in `ScriptedStatementTest`.

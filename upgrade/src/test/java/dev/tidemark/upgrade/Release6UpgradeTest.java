@@ -1,6 +1,7 @@
 package dev.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.ClusterVersion;
@@ -38,7 +39,7 @@ class Release6UpgradeTest {
             SELECT id, count(*) FROM notes GROUP BY ROLLUP (id)            | false | true
             SELECT id, sum(weight) OVER (ORDER BY id) FROM notes           | true  | true
             SELECT id, ntile(id) OVER (ORDER BY id) FROM notes             | false | true
-            SELECT id, author::"char" FROM notes                           | true  | true
+            SELECT id, author::"char" FROM notes                           | true  | false
             SELECT id, rank() OVER (ORDER BY id) FROM notes                | true  | false
             SELECT author, count(*) FROM notes GROUP BY author             | false | false
             """)
@@ -131,6 +132,38 @@ class Release6UpgradeTest {
         assertThat(ExpressionCompiler.compile(check.left())
                         .evaluate(Row.of(input), new StatementContext(Row.EMPTY, 0, 0, Map.of("timezone", "UTC"))))
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ((name::"char"))
+            (id) WHERE name::"char" = 'o'
+            (id) WHERE name::"char" = 'é'
+            """)
+    void conflictTargetMatchesAnIndexOfRelease5OnACastToChar(String target) {
+        PlannerFixture fixture = new PlannerFixture();
+        fixture.setCatalog(upgrade(createCatalog(
+                "CREATE TABLE grades (id int, name text); CREATE UNIQUE INDEX ON grades " + target, true)));
+
+        assertThatCode(() -> fixture.planStatement(
+                        "INSERT INTO grades VALUES (1, 'open') ON CONFLICT " + target + " DO NOTHING"))
+                .doesNotThrowAnyException();
+    }
+
+    /** Release 0.5.0 has stored {@code É} for each of these. */
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '`',
+            value = {"input::\"char\"", "'Évry'::\"char\""})
+    void newCharValueEqualsThatOfRelease5(String expression) {
+        PlannerFixture fixture = new PlannerFixture();
+        fixture.setCatalog(upgrade(fixture.getCatalog()));
+        fixture.applyDdl("CREATE TABLE inputs (input text, initial \"char\", CHECK (initial = " + expression + "))");
+
+        assertThat(ExpressionCompiler.compile(
+                                fixture.getTable("inputs").checks().getFirst().predicate())
+                        .evaluate(Row.of("Évry", "É"), StatementContext.EMPTY))
+                .isEqualTo(true);
     }
 
     @Test

@@ -67,8 +67,8 @@ public final class SchemaTracker implements RelationResolver {
         return definition;
     }
 
-    @Override
-    public boolean selectsRevisedFunction() {
+    /** Reports a call of a function that cluster version 6 has replaced, and returns whether it gets the new one. */
+    boolean selectsRevisedFunction() {
         usesRevisedFunction = true;
         return catalog.hasReached(ClusterVersion.V0_6);
     }

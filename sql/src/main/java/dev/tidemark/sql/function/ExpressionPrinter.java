@@ -49,8 +49,7 @@ public final class ExpressionPrinter {
                 || (key instanceof Expression.Call call
                         && !isOperator(call)
                         && !isImplicitCast(call)
-                        && !Casts.isCast(call)
-                        && !call.function().equals(SystemFunctions.TO_CHAR));
+                        && !Casts.isCast(call));
         return isBare ? text : "(" + text + ")";
     }
 
@@ -121,7 +120,7 @@ public final class ExpressionPrinter {
         if (isImplicitCast(call)) {
             return printNode(call.arguments().getFirst());
         }
-        if (Casts.isCast(call) || call.function().equals(SystemFunctions.TO_CHAR)) {
+        if (Casts.isCast(call)) {
             return printOperand(call.arguments().getFirst()) + "::" + TypeNames.quoteType(call.type());
         }
         String function = call.function();

@@ -155,12 +155,6 @@ public final class Functions {
             }
             return lookUp;
         }
-        if (type.equals(SqlType.of(TypeKind.CHAR))
-                && TypeCategory.getCategory(source) == TypeCategory.STRING
-                && relations.selectsRevisedFunction()) {
-            return new Expression.Call(
-                    SystemFunctions.TO_CHAR, List.of(castExpression(operand, SqlType.TEXT, context)), type);
-        }
         if (operand instanceof Expression.Parameter parameter
                 && source.equals(SqlType.UNKNOWN)
                 && !type.equals(SqlType.UNKNOWN)) {

@@ -1,6 +1,5 @@
 package dev.tidemark.sql.function;
 
-import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.sql.catalog.Catalog;
 import dev.tidemark.sql.expression.Expression;
 
@@ -18,11 +17,6 @@ public interface RelationResolver {
     /** Returns the expression for {@code statement_timestamp()}, which depends only on the cluster version. */
     default Expression getStatementStart() {
         return getTypeCatalog().selectStatementStart();
-    }
-
-    /** Reports a call of a function that cluster version 6 has replaced, and returns whether it gets the new one. */
-    default boolean selectsRevisedFunction() {
-        return getTypeCatalog().hasReached(ClusterVersion.V0_6);
     }
 
     /** Reports the OID to which a literal has resolved. */

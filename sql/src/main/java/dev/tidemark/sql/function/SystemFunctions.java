@@ -4,7 +4,6 @@ import dev.tidemark.core.Row;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Sleep;
 import dev.tidemark.sql.value.FeedPositions;
-import dev.tidemark.sql.value.SingleByteChars;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The conditional functions, and those that describe the server. */
 final class SystemFunctions {
     static final String NULL_IF = "$nullif(any,any)";
-
-    /** The cast from text to {@code "char"} of cluster version 6. */
-    static final String TO_CHAR = "$char(text)";
 
     private static final List<String> SIZE_UNITS = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
 
@@ -38,7 +34,6 @@ final class SystemFunctions {
                 arguments -> Values.compare(arguments.getNullable(0), arguments.getNullable(1)) == 0
                         ? null
                         : arguments.getNullable(0));
-        registry.define(TO_CHAR + ":char", SingleByteChars::parseText);
         registry.defineNullable("num_nulls(any...):int4", SystemFunctions::countNulls);
         registry.defineNullable("num_nonnulls(any...):int4", arguments -> arguments.getCount() - countNulls(arguments));
         registry.defineConstant("version():text", "PostgreSQL 18.0 (Tidemark), 64-bit");

@@ -195,7 +195,7 @@ final class BinaryFormats {
             }
             case BYTEA -> ((Bytes) value).getArray();
             case JSONB -> ((char) JSONB_VERSION + value.toString()).getBytes(StandardCharsets.UTF_8);
-            case CHAR -> new byte[] {(byte) SingleByteChars.getFirstByte((String) value)};
+            case CHAR -> Arrays.copyOf(((String) value).getBytes(StandardCharsets.UTF_8), 1);
             case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> Ints.toByteArray((int) ((Row) value).getLong(0));
             case INT2VECTOR -> formatArray((Row) value, SqlType.INT2, 0);
             case TEXT, VARCHAR, BPCHAR, NAME, JSON, UNKNOWN, VOID, RECORD, ENUM ->

@@ -65,7 +65,7 @@ public final class ValueFormats {
 
     /**
      * As {@link #parseText}, for a cast in a plan. It must keep the results and errors of release 0.5.0, because views and indexes store
-     * them: a date may mix its separators, and a {@code "char"} is a whole character.
+     * them: a date may mix its separators.
      */
     public static Object castText(String text, SqlType type, ZoneId zone) {
         return parseMetered(text, type, zone, true);
@@ -98,7 +98,7 @@ public final class ValueFormats {
             case TEXT, VARCHAR, UNKNOWN, VOID -> text;
             case BPCHAR -> Texts.splitPadding(text);
             case NAME -> Texts.truncateUtf8(text, MAX_NAME_LENGTH);
-            case CHAR -> isCast ? Texts.sliceCharacters(text, 0, 1) : SingleByteChars.parseText(text);
+            case CHAR -> Texts.sliceCharacters(text, 0, 1);
             case UUID -> parseUuid(text);
             case ENUM -> EnumValues.parseLabel(text, type);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> {

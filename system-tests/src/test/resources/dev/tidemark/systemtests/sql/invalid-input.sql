@@ -9,8 +9,7 @@ SELECT date 'March-3-2020', date 'March 3, 2020'
 SELECT greatest(json '[]', json '{}')
 SELECT least(jsonb '[1]', jsonb '{}')
 SELECT n = 4294967294::oid, n::int2 > 5::oid, 4294967294::oid IN (n, 1), n = ANY (ARRAY[4294967294::oid]) FROM generate_series(-2, 0) n
-SELECT code, code::text, code = 'é', concat(code), code < 'A' FROM json_to_recordset('[{"code": "ñ"}, {"code": "€"}, {"code": "xy"}]') AS r (code "char")
-SELECT '\303'::"char", '\101'::"char", '\340'::"char", '\360'::"char", '\30'::"char", '\200'::"char"
+SELECT code = 'ñ', code = 'x', code FROM json_to_recordset('[{"code": "xy"}, {"code": ""}]') AS r (code "char")
 CREATE TABLE racks (id int PRIMARY KEY)
 CREATE TABLE bins (rack_id int CONSTRAINT in_rack REFERENCES racks DEFERRABLE)
 BEGIN

@@ -54,13 +54,10 @@ final class PlannerFixes {
                                 || (view.namedColumns() == null && fixes.mayNeedFixOfRelease3())));
     }
 
-    /** Covers release 0.6.0: grouping sets, repeated volatile keys, casts to {@code "char"}, window frames, the statement's time, and the {@code current_user} of release 0.4.0. */
+    /** Covers release 0.6.0: grouping sets, repeated volatile keys, window frames, the statement's time, and the {@code current_user} of release 0.4.0. */
     private boolean mayNeedFixOfRelease6() {
         return hasName("rollup|cube|grouping")
                 || (hasName("over|within|order|group") && hasExpression(node -> Entropy.match(node) != null))
-                || hasExpression(node -> node instanceof Expression.Call call
-                        && Casts.isCast(call)
-                        && call.type().kind() == TypeKind.CHAR)
                 || (hasName("over") && (hasName("ntile") || hasType(TypeKind.FLOAT8)))
                 // Release 0.5.0 stored these calls with now(). A view without a creation would get that plan again.
                 || (view.creation() != null && hasName("statement_timestamp|clock_timestamp|uuidv7"))
