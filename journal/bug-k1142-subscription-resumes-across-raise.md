@@ -12,4 +12,4 @@ The binder's fixes of grouping sets need no cluster version, so below version 6 
 
 **Cost.** Some subscriptions need a snapshot although their rows are the same.
 
-**Test.** `subscriptionResumesAcrossTheRaiseOnlyWithTheSameMeaning` and `groupingSetsDoNotResumeWhileGatewaysMayBindThemDifferently` in `Release6UpgradeTest`.
+**Test.** `subscriptionResumesAcrossTheRaiseOnlyWithTheSameMeaning` and `groupingSetsDoNotResumeWhileGatewaysMayBindThemDifferently` in `Release6UpgradeTest`, and `SubscriptionTextTest`.

@@ -10,6 +10,7 @@ import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlState;
 import dev.tidemark.sql.binder.SystemCatalog;
 import dev.tidemark.sql.catalog.Catalog;
+import dev.tidemark.sql.catalog.PlanDependencies;
 import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TypeDefinition;
@@ -23,6 +24,7 @@ import dev.tidemark.sql.statement.PlannerFixture;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -233,6 +235,27 @@ class Release6UpgradeTest {
 
         assertThat(error instanceof SqlException refusal ? refusal.getState() : error)
                 .isEqualTo(isRefused ? SqlState.SNAPSHOT_TOO_OLD : null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"running, true", "stored, true", "reader, true", "totals, false"})
+    void raiseEndsRunningSubscriptionsToReplannedViews(String name, boolean isEnded) {
+        String query = "SELECT id, sum(weight) OVER (ORDER BY id) FROM notes;";
+        Catalog stored = createCatalog(
+                "CREATE VIEW running AS " + query + "CREATE MATERIALIZED VIEW stored AS " + query
+                        + "CREATE MATERIALIZED VIEW reader AS SELECT count(*) FROM stored;"
+                        + "CREATE MATERIALIZED VIEW totals AS SELECT author, count(*) FROM notes GROUP BY 1",
+                true);
+        PlanDependencies dependencies =
+                new PlanDependencies(Map.of(findView(stored, name).id(), Set.of()), stored);
+        Catalog raised = new VersionRaise(
+                        stored, false, ClusterVersion.V0_6.getNumber(), new SystemCatalog(List.of()), 50)
+                .getCatalog();
+
+        Throwable error = catchThrowable(() -> dependencies.checkUnchanged(raised));
+
+        assertThat(error instanceof SqlException failure ? failure.getState() : error)
+                .isEqualTo(isEnded ? SqlState.SERIALIZATION_FAILURE : null);
     }
 
     @Test

@@ -11,7 +11,9 @@ import dev.tidemark.sql.catalog.RetiredNames;
 import dev.tidemark.sql.catalog.Sequences;
 import dev.tidemark.sql.catalog.TableDefinition;
 import dev.tidemark.sql.catalog.TableKind;
+import dev.tidemark.sql.catalog.ViewDefinition;
 import dev.tidemark.sql.function.ObjectIds;
+import dev.tidemark.sql.function.WindowFunctions;
 import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.plan.Plans;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,13 @@ record DefinitionChanges(Catalog snapshot, long snapshotTimestamp, Catalog lates
                 || (collectConstrainedIds(plan).stream().anyMatch(this::isAdded) && hasRemovedTable())
                 || (plan.getReferenceRules() instanceof ReferenceRules rules
                         && rules.getCascadeTables().stream().anyMatch(child -> hasOtherForeignKeys(child.id()))));
+    }
+
+    /** Throws 40001 if a raise of the cluster version may have changed the rows of {@code source}, whose text names {@code relationIds}. */
+    void checkVersionRaise(Plan source, Supplier<Set<Integer>> relationIds) {
+        throwIf(snapshot.clusterVersion() != latest.clusterVersion()
+                && (Plans.containsNode(source, WindowFunctions::callsRevisedFunction)
+                        || relationIds.get().stream().anyMatch(this::mayBeReplanned)));
     }
 
     /** Throws 40001 if a table that {@code plan} scans, or one of its columns, had another name at the snapshot. */
@@ -84,6 +94,13 @@ record DefinitionChanges(Catalog snapshot, long snapshotTimestamp, Catalog lates
         if (hasChanged) {
             throw new PlanChangedException().toError().toException();
         }
+    }
+
+    /** A view from after the snapshot may read a replanned one. */
+    private boolean mayBeReplanned(int relationId) {
+        return latest.views().get(relationId) instanceof ViewDefinition later
+                && (!(snapshot.views().get(relationId) instanceof ViewDefinition earlier)
+                        || later.isReplannedSince(earlier));
     }
 
     private boolean isAdded(int tableId) {

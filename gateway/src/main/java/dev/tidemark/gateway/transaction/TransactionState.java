@@ -179,6 +179,9 @@ public final class TransactionState implements AutoCloseable {
         }
         if (findDefinitionChanges(catalog) instanceof DefinitionChanges changes) {
             changes.checkReads(plan);
+            changes.checkVersionRaise(
+                    plan.getPlan().source(),
+                    () -> statement.namedColumns().get().keySet());
             // DDL reports no names, and the shared catalog lacks those in the transaction's own views.
             if (catalogBuilder != null) {
                 changes.checkScannedNames(plan);

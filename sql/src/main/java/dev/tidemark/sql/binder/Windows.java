@@ -222,7 +222,9 @@ final class Windows {
 
     /** Returns the name of the latest version of {@code function} that all nodes have. */
     private String selectVersion(String function) {
-        return context.getSchemaTracker().selectsRevisedFunction() ? function + "#2" : function;
+        return context.getSchemaTracker().selectsRevisedFunction()
+                ? function + WindowFunctions.REVISED_SUFFIX
+                : function;
     }
 
     /** Adds {@code function} of {@code argument}, which becomes NULL for the rows that {@code aggregate} skips. */

@@ -50,7 +50,8 @@ public final class PlanDependencies {
         if (current == null) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + view.name() + "\" was dropped");
         }
-        if (!view.materialized() && !view.plan().equals(current.plan())) {
+        if (current.isReplannedSince(view)
+                || (!view.materialized() && !view.plan().equals(current.plan()))) {
             throw new SqlException(SqlState.SERIALIZATION_FAILURE, "view \"" + view.name() + "\" was replaced");
         }
     }

@@ -82,6 +82,11 @@ public record ViewDefinition(
         return plannerVersion < PLANNER_VERSION;
     }
 
+    /** Returns whether a raise of the cluster version has replaced the plan of {@code earlier}, so that the rows may differ. */
+    public boolean isReplannedSince(ViewDefinition earlier) {
+        return plannerVersion != earlier.plannerVersion && !plan.equals(earlier.plan);
+    }
+
     /** Throws unless a statement may use {@link #plan}. */
     public void checkReadable() {
         if (planningError != null) {

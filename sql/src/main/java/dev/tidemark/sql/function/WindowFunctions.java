@@ -10,6 +10,7 @@ import dev.tidemark.core.SqlType;
 import dev.tidemark.core.ValueCodec;
 import dev.tidemark.core.Values;
 import dev.tidemark.sql.expression.Expression;
+import dev.tidemark.sql.plan.Plan;
 import dev.tidemark.sql.syntax.WindowFrame;
 import dev.tidemark.sql.value.Floats;
 import dev.tidemark.sql.value.Intervals;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WindowFunctions {
     public static final String FUNCTION = "$window";
+
+    /** Follows the name of a function whose results cluster version 6 has changed. */
+    public static final String REVISED_SUFFIX = "#2";
 
     private static final int OUTPUT_FIELD = 0;
     private static final int SORT_KEY_FIELD = 1;
@@ -67,6 +71,16 @@ public final class WindowFunctions {
                         frame.start().name(),
                         frame.end().name(),
                         descending ? "DESC" : "ASC");
+    }
+
+    /** Returns whether {@code node} evaluates a function with {@link #REVISED_SUFFIX}. */
+    public static boolean callsRevisedFunction(Plan node) {
+        return node instanceof Plan.FlatMap window
+                && window.function().equals(FUNCTION)
+                && window.arguments().stream()
+                        .anyMatch(argument -> argument instanceof Expression.Constant constant
+                                && constant.value() instanceof String name
+                                && name.contains(REVISED_SUFFIX));
     }
 
     /** Returns the element of the array for one row. {@code arguments} has those of each function. */
