@@ -122,3 +122,9 @@ Five timed out. In four of them, few rows or none depend on the value:
 
 **The fifth form remains:** every row stores the value. Keeping it symbolic until the commit moves the work of a whole UPDATE to the apply threads. Even with a constant, 2.5 million rows with two indexes take 2 s on 32 cores,
 and no read of those workers could advance meanwhile. We did not build it. CREATE TABLE AS takes no lease, because DDL must delay no write.
+
+## Open: changes of unread columns prevent the lease (K1190)
+
+An independent tester, a model, joined 200,000 rows with a sum of tariffs, of which one kept changing. The write got 40001 after 35 s while another session updated a column that it does not read, in ever different tariffs. Release 0.5.0 does the same.
+`JoinedRowLease` takes every changed row of the table for a cause of the fan-out, and new keys of an aggregated table rule a lease out. A fix must ignore the changes that leave the columns of the join input equal, which `FanOut` does not report. None was tried.
+`JoinedRowLeaseTest.sweepOfAnAggregateCommitsBesideUpdatesOfUnreadColumns` is expected to fail.

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.transaction;
 
+import static dev.tidemark.core.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.commit.change.RequestLimits;
@@ -160,6 +161,30 @@ class JoinedRowLeaseTest {
                         client.executeWrite("UPDATE audit SET balance = (SELECT sum(balance) FROM accounts)")));
 
         assertThat(sweep.join().error().state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    }
+
+    @Test
+    void sweepOfAnAggregateCommitsBesideUpdatesOfUnreadColumns() throws Exception {
+        createCluster(3);
+        runClient(
+                "children",
+                client ->
+                        client.executeWrite("INSERT INTO accounts SELECT n, 1, 0 FROM generate_series(3, 2000) AS n"));
+        startIncrements(_ -> {});
+        AtomicInteger changedId = new AtomicInteger(2);
+        for (int index = 0; index < 4; index++) {
+            startWriter(
+                    "child" + index,
+                    () -> "UPDATE accounts SET branch = 2 WHERE id = " + changedId.incrementAndGet(),
+                    _ -> {});
+        }
+
+        runClient(
+                "sweeper",
+                client -> sweep.complete(
+                        client.executeWrite("UPDATE audit SET balance = (SELECT sum(balance) FROM accounts)")));
+
+        expectFailure("K58", () -> assertThat(sweep.join().error()).isNull());
     }
 
     private void startIncrements(Consumer<CommitReport> listener) {
