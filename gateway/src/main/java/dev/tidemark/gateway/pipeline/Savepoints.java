@@ -50,6 +50,11 @@ final class Savepoints {
         return savepoints.isEmpty();
     }
 
+    /** Removes the savepoint with {@code number}, if it still exists. */
+    void remove(long number) {
+        savepoints.removeIf(savepoint -> savepoint.number() == number);
+    }
+
     void clear() {
         savepoints.clear();
     }

@@ -407,8 +407,13 @@ public final class TransactionMachine {
         }
         long number = ++savepointCount;
         SessionSettings.Snapshot snapshot = settings.takeSnapshot();
-        changeSavepoints(
-                target -> target.add(new Savepoints.Savepoint(name, number, runner.getBufferedCount(), snapshot)));
+        changeSavepoints(target -> {
+            target.add(new Savepoints.Savepoint(name, number, runner.getBufferedCount(), snapshot));
+            if (target == savepoints && deferredError.isPresent() && runner.isTransactionResubmitted()) {
+                // The client takes this statement for skipped.
+                deferredError.addUndoAction(() -> savepoints.remove(number));
+            }
+        });
     }
 
     /** Returns the number of the session's latest savepoint, or 0. The numbers only increase. */

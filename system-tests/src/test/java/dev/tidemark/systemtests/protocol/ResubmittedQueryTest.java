@@ -201,6 +201,15 @@ class ResubmittedQueryTest extends ProtocolFixture {
     }
 
     @Test
+    void savepointAfterAnUnavailableResultIsSkipped() {
+        commitBlock(List.of(INCREMENT));
+
+        assertThat(client.runQuery("BEGIN;" + setId + ";" + QUERY + "; SAVEPOINT a"))
+                .isEqualTo("C(BEGIN) C(SET) E(TM001) Z(E)");
+        assertThat(client.runQuery("ROLLBACK TO a")).isEqualTo("E(3B001) Z(E)");
+    }
+
+    @Test
     void sessionWithACommittedIdNeverKeepsReadingThePast() {
         commitBlock(List.of(QUERY, INCREMENT));
         observer.runQuery("SET tidemark.request_id = '" + id + "'");
