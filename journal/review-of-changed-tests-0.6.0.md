@@ -57,7 +57,7 @@ The coordinating developer, a model, read all removed lines of the tests from de
 
 Of that developer's own changes, this review read these. `FeedConsumer` is as strict: it keeps the first error. `AdminClientTest` is stricter. `LogFeedTest` only passes a new argument. The scripts of `.ci` gained a check and diagnostics.
 
-## Changes after 8210ae53, up to 73133432
+## Changes after 8210ae53, up to 947d41fe
 
 | Test | Verdict |
 |---|---|
@@ -71,7 +71,7 @@ Of that developer's own changes, this review read these. `FeedConsumer` is as st
 | `ResubmissionTest` | Stricter: it decides for each TM001 whether the write is ambiguous, instead of allowing 40, and also runs without any. One message is matched more exactly |
 | `ForceRejoinTest`, `OverrideScopeTest`, `RaftLogTest`, `LogCluster`, `LogAvailabilityTest` | As strict. They follow the changed command, the minimum silence, the learners and two messages |
 | `MembershipTest` | As strict. It shortens `worker-down-seconds`, because a paused member now stays until then. A new test covers the time before |
-| `TransactionalDdlTest`, `unsupported.sql`, `invalid-input.sql` | As strict for 55006 and unlogged sequences, which follow PostgreSQL. **`invalid-input.sql` is weaker in one point:** it no longer compares a non-ASCII `"char"` with `'z'`, whose order is the recorded cost of K1140 |
+| `TransactionalDdlTest`, `unsupported.sql`, `invalid-input.sql` | As strict for 55006 and unlogged sequences, which follow PostgreSQL. **`invalid-input.sql` is weaker in one point:** it no longer compares a non-ASCII `"char"` with PostgreSQL, because that fix was undone. `Release6UpgradeTest` follows: such a view keeps its plan |
 | `KnownViewIssuesTest`, `KnownScaleIssuesTest` | They show what is still open. K154 counts rows instead of time |
 | `TestVolume`, `S3StoreTest`, `SequencerServiceTest`, `PlanGenerator`, `ConstraintValidationTest` | Stricter |
 | `.ci/check-previous-release` | New. **It skips itself in a shallow checkout** |
