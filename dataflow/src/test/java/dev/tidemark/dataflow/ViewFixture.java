@@ -106,7 +106,8 @@ public final class ViewFixture {
         change.accept(views);
         Map<Integer, TableDefinition> tables = new HashMap<>(catalog.tables());
         tables.putAll(Catalog.INITIAL.tables());
-        Catalog changed = new Catalog(catalog.version() + 1, catalog.nextId() + 1, tables, views, Map.of(), Map.of());
+        Catalog changed = new Catalog(catalog.version() + 1, catalog.nextId() + 1, tables, views, Map.of(), Map.of())
+                .withClusterVersion(catalog.clusterVersion());
         Codec<Catalog> codec = Codec.of(Catalog.class);
         database.setCatalog(
                 codec.decode(codec.encode(MaterializedViews.reconcileStorage(changed, StatementContext.EMPTY))));

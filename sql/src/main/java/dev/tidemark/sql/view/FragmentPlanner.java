@@ -1,6 +1,7 @@
 package dev.tidemark.sql.view;
 
 import com.google.common.collect.Iterables;
+import dev.tidemark.core.ClusterVersion;
 import dev.tidemark.core.SqlException;
 import dev.tidemark.core.SqlType;
 import dev.tidemark.core.TypeKind;
@@ -40,7 +41,7 @@ final class FragmentPlanner {
     private final IntSupplier ids;
     private final List<ViewFragment> fragments = new ArrayList<>();
 
-    /** Full joins and correlated subqueries copy their inputs, so a nested view has many equal parts. They share one fragment. */
+    /** Full joins and correlated subqueries copy their inputs, so a nested view has many equal parts. From cluster version 6, they share one fragment. */
     private final Map<Contents, Integer> idsByContents = new HashMap<>();
 
     private record Contents(
@@ -176,8 +177,10 @@ final class FragmentPlanner {
         Plan rows = new Plan.Project(input, columns);
         int groupWidth = layout == null ? keys.size() : layout.groupWidth();
         boolean isLocal = !requiresTable && LinearPlan.collapse(rows).source() instanceof Plan.Scan;
-        int id = idsByContents.computeIfAbsent(
-                new Contents(rows, groupWidth, keyWidth, layout, types, isLocal), this::createFragment);
+        Contents contents = new Contents(rows, groupWidth, keyWidth, layout, types, isLocal);
+        int id = catalog.hasReached(ClusterVersion.V0_6)
+                ? idsByContents.computeIfAbsent(contents, this::createFragment)
+                : createFragment(contents);
         return new Plan.ViewScan(id, new AccessPath.Full(), null, rows, groupWidth, types);
     }
 
