@@ -43,3 +43,5 @@ The figures cover six small writes, a read and 3 s of maintenance, on one node a
 The definition took 0.4 to 0.6 s on the cold node. The rows are still about 90 scans of the large table. Each scan of a fragment is still compiled and corrected by itself.
 
 **Tests.** `ViewStorageTest.readOfANestedViewOverFewRowsDoesNotRepeatItsReadsAtEachLevel` and `equalPartsOfAViewShareOneFragment`. The expected failure in `KnownViewIssuesTest` counts the rows.
+
+The equal parts are shared only from cluster version 0.6, because no test has run such a view on nodes of 0.5.0.
